@@ -28,6 +28,8 @@ pub struct Hearsay {
     pub answers: usize,
     /// Whether it leaves every request for the events behind those answers hanging.
     pub stalls: bool,
+    /// An event that it never gets as far as sending, like a link that is too slow.
+    pub stalls_at: Option<EventId>,
 }
 
 /// A server that hands out whatever the test has put into its stock.
@@ -69,7 +71,12 @@ fn serve_stock(stock: &Stock, hearsay: Arc<Mutex<Hearsay>>) -> Router<Keyring> {
             bytes += event.content().len();
             bytes < 2 << 20
         };
-        pack(for_packed.lock().iter().filter(is_asked).take_while(fits))
+        let events =
+            Vec::from_iter(for_packed.lock().iter().filter(is_asked).take_while(fits).cloned());
+        if events.iter().any(|event| conduct.lock().stalls_at == Some(event.id())) {
+            std::future::pending::<()>().await;
+        }
+        pack(events.iter())
     };
     let backfill = async move |Query(query): Query<Vec<(String, String)>>| {
         let stock = for_backfill.lock();

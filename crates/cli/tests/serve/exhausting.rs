@@ -390,6 +390,24 @@ fn a_helper_brings_the_chunks_that_a_pull_s_leader_leaves_hanging() {
 }
 
 #[test]
+fn a_pull_of_large_events_keeps_those_that_have_come_before_the_rest() {
+    let node = Node::new().started();
+    let leader = Attacker::new(&node.create_room(json!({"creator": node.user("ada")})));
+    let join = leader.join(&node);
+    let mut chain = vec![join.clone()];
+    for _ in 0..80 {
+        chain.push(leader.message(&[chain[chain.len() - 1].id()], &join, 64_000));
+    }
+    leader.hearsay.lock().stalls_at = Some(chain[80].id());
+    leader.offer_ancestors(&chain);
+    eventually(|| {
+        let path = leader.path(&format!("heads?newest={}", chain[80].id()));
+        leader.server.is_answered(leader.server.client.get(&node.name, path));
+        holds(&node, &chain[30])
+    });
+}
+
+#[test]
 fn merges_of_states_of_one_size_count_as_what_they_put_in_conflict() {
     let mut nodes = Node::replicas().map(|it| it.with("--set", "copies=0"));
     let [first, second] = &mut nodes;

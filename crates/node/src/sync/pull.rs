@@ -526,10 +526,19 @@ impl<'a> Driver<'a> {
         // What is missing now is most likely on its way in the transfer from another server.
         let is_overtaken = !self.pull.has_transfer() && self.sync.is_transferring();
         let mut by_id = if is_overtaken { 0 } else { MAX_ANCESTORS_BY_ID };
-        let (mut inserted, mut result) = (0, Fetched::All);
-        while let Some(Ok(chunk)) = timed(&mut self.spent.fetching, chunks.next()).await {
-            let (new, fetched) = self.insert(chunk?, chunks_left, &mut by_id).await?;
-            (inserted, chunks_left) = (inserted + new, chunks_left - 1);
+        let (mut inserted, mut result, mut rest) = (0, Fetched::All, Vec::new());
+        while rest.is_empty() || now().time < turn_ends {
+            let next = async {
+                match rest.is_empty() {
+                    true => chunks.next().await?.ok(),
+                    false => Some(self.sources.clone().fetch_start(&rest).await),
+                }
+            };
+            let chunk = timed(&mut self.spent.fetching, next).await;
+            let Some(mut chunk) = chunk.transpose()? else { break };
+            rest = std::mem::take(&mut chunk.rest);
+            let (new, fetched) = self.insert(chunk, chunks_left, &mut by_id).await?;
+            (inserted, chunks_left) = (inserted + new, chunks_left - usize::from(rest.is_empty()));
             if fetched == Fetched::AncestorsMissing {
                 return Ok(Answer::Fetched { inserted, result: fetched });
             }
@@ -663,8 +672,10 @@ impl<'a> Driver<'a> {
 
     /// Saves a replica's events. Those whose keys only the replica has are parked.
     async fn save(&self, ids: &[EventId]) -> Result<(), StepError> {
-        for ids in ids.chunks(MAX_EVENTS) {
-            let Chunk { events, lacking } = self.sources.clone().fetch(0, ids.to_vec()).await?;
+        let mut ids = ids.to_vec();
+        while !ids.is_empty() {
+            let Chunk { events, lacking, rest } = self.sources.clone().fetch_start(&ids).await?;
+            ids = rest;
             let mut events = Vec::from_iter(events.into_iter().map(Verified::into_pdu));
             events.extend(self.sources.fetch_unchecked(&lacking).await?);
             let source = Source::Fetched(self.leader.name.into());
@@ -743,7 +754,7 @@ impl Insertion {
         }
     }
 
-    fn prepend(&mut self, Chunk { mut events, lacking }: Chunk) {
+    fn prepend(&mut self, Chunk { mut events, lacking, .. }: Chunk) {
         events.append(&mut self.events);
         self.events = events;
         self.unusable.extend(lacking);

@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{Keyring, MatrixError, Signed, now};
-use roomstate_protocol::sync::chunk::{MAX_EVENTS, Packer};
+use roomstate_protocol::sync::chunk::{FULL_BYTES, MAX_EVENTS, Packer};
 use roomstate_protocol::sync::wire::{
     self, Heads, MAX_LISTED_IDS, SHARED_CONTACTS, pack_ids, unpack_ids,
 };
@@ -23,8 +23,6 @@ use crate::errors::{HAS_LOST, MAY_HAVE_LOST, WANTS_OFFER, blocking};
 use crate::rooms::note_resident;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
-/// A chunk ends with the event that takes its events' bodies past this size.
-const FULL_CHUNK_BYTES: usize = 2 << 20;
 /// A reader of this many of the newest events is taken to be fetching a backlog, and not the whole
 /// history.
 const RECENT: usize = 100_000;
@@ -276,7 +274,7 @@ async fn serve_packed(
         {
             return Err(gated);
         }
-        reader.events(&ids, FULL_CHUNK_BYTES)
+        reader.events(&ids, FULL_BYTES)
     };
     let events = read(&room, &request, priority, copy).await?;
     let pack = move || {

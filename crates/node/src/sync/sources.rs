@@ -13,7 +13,7 @@ use roomstate_federation::{ClientError, Lane};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::chunk::MAX_EVENTS;
+use super::chunk::{FULL_BYTES, MAX_EVENTS};
 use super::client::Remote;
 use super::{Syncing, TIMERS};
 use crate::Source;
@@ -42,6 +42,16 @@ pub struct Chunk {
     pub events: VecDeque<Verified>,
     /// Those that nobody had such a copy of.
     pub lacking: Vec<EventId>,
+    /// The end of the list, if the events were too large for one chunk. It is still to be fetched.
+    pub rest: Vec<EventId>,
+}
+
+/// One server's copies, unchecked.
+#[derive(Default)]
+struct Received {
+    events: Vec<Pdu>,
+    /// The first ID that it has had no room for.
+    cut_at: Option<EventId>,
 }
 
 impl Sources {
@@ -90,7 +100,7 @@ impl Sources {
     pub async fn fetch(
         self: Arc<Self>,
         number: usize,
-        ids: Vec<EventId>,
+        mut ids: Vec<EventId>,
     ) -> Result<Chunk, ClientError> {
         let helpers = self.helpers.lock().clone();
         // One source is enough to keep a room in the background busy, and each has only a few places.
@@ -102,7 +112,7 @@ impl Sources {
         let stand_in = async {
             let name = order.get(1).filter(|_| !self.room.is_in_background())?;
             self.until_late().await;
-            self.receive_all(name, &ids).await.ok().filter(|events| events.len() == ids.len())
+            self.receive_all(name, &ids).await.ok().filter(|it| it.events.len() == ids.len())
         };
         let (mut received, is_overtaken) = tokio::select! {
             biased;
@@ -112,7 +122,7 @@ impl Sources {
         if is_overtaken {
             order.reverse();
         }
-        let mut copies = HashMap::<_, Verified>::new();
+        let (mut copies, mut rest) = (HashMap::<_, Verified>::new(), Vec::new());
         for name in order {
             let wanted = ids.iter().filter(|id| !copies.get(*id).is_some_and(|it| it.is_whole()));
             let wanted = Vec::from_iter(wanted.copied());
@@ -121,20 +131,38 @@ impl Sources {
                 None => self.receive_all(name, &wanted).await,
             };
             let has_failed = events.is_err() || is_overtaken && wanted.is_empty();
-            let events = if *name == self.leader { events? } else { events.unwrap_or_default() };
+            let Received { events, cut_at } =
+                if *name == self.leader { events? } else { events.unwrap_or_default() };
+            if let Some(cut) = ids.iter().position(|id| Some(*id) == cut_at) {
+                rest.splice(..0, ids.drain(cut..));
+            }
             let verified = self.keep_verified(name, events).await;
             copies.extend(verified.into_iter().map(|event| (event.id(), event)));
-            if has_failed || copies.len() < ids.len() {
+            if has_failed || cut_at.is_some() || copies.len() < ids.len() {
                 self.helpers.lock().retain(|helper| helper != name);
             }
         }
         let lacking = ids.iter().copied().filter(|id| !copies.contains_key(id)).collect();
-        Ok(Chunk { events: ids.iter().filter_map(|id| copies.remove(id)).collect(), lacking })
+        Ok(Chunk { events: ids.iter().filter_map(|id| copies.remove(id)).collect(), lacking, rest })
+    }
+
+    /// Fetches as much of a list's start as fits into one chunk.
+    pub async fn fetch_start(self: Arc<Self>, ids: &[EventId]) -> Result<Chunk, ClientError> {
+        let (start, rest) = ids.split_at(ids.len().min(MAX_EVENTS));
+        let mut chunk = self.fetch(0, start.to_vec()).await?;
+        chunk.rest.extend(rest);
+        Ok(chunk)
     }
 
     /// The leader's copies of a chunk's worth of events, whatever their signatures.
-    pub async fn fetch_unchecked(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
-        self.receive(&self.leader, Instant::now() + TIMERS.sync.leader_patience, ids).await
+    pub async fn fetch_unchecked(&self, mut ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        let mut all = Vec::new();
+        while !ids.is_empty() {
+            let Received { events, cut_at } = self.receive_all(&self.leader, ids).await?;
+            ids = &ids[ids.iter().take_while(|id| Some(**id) != cut_at).count()..];
+            all.extend(events);
+        }
+        Ok(all)
     }
 
     /// Chunks are inserted in order, so one silent source would hold up all that follow. It is late
@@ -153,28 +181,34 @@ impl Sources {
         self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await
     }
 
-    async fn receive_all(&self, name: &str, wanted: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+    async fn receive_all(&self, name: &str, wanted: &[EventId]) -> Result<Received, ClientError> {
         let (began, timers) = (Instant::now(), &TIMERS.sync);
         let patience =
             if self.leader == *name { timers.leader_patience } else { timers.helper_patience };
         let parts = wanted.chunks(MAX_EVENTS).map(|it| self.receive(name, began + patience, it));
-        let events = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten());
-        if events.len() >= MAX_EVENTS {
+        let mut all = Received::default();
+        for Received { events, cut_at } in try_join_all(parts).await? {
+            if all.cut_at.is_none() {
+                all.events.extend(events);
+                all.cut_at = cut_at;
+            }
+        }
+        if all.events.len() >= MAX_EVENTS {
             self.last_chunk_took.send_replace(Some(began.elapsed()));
         }
-        Ok(events)
+        Ok(all)
     }
 
-    /// One server's copies of a chunk's worth of events, unchecked.
+    /// A chunk's worth of events. It is bounded in bytes too, so that a slow link meets the deadline.
     async fn receive(
         &self,
         name: &str,
         deadline: Instant,
         mut wanted: &[EventId],
-    ) -> Result<Vec<Pdu>, ClientError> {
+    ) -> Result<Received, ClientError> {
         let remote = Remote { syncing: &self.syncing, room: &self.room, name };
-        let mut received = Vec::new();
-        while !wanted.is_empty() {
+        let (mut received, mut bytes) = (Vec::new(), 0);
+        while !wanted.is_empty() && bytes < FULL_BYTES {
             let events = match remote.packed(wanted, deadline - Instant::now()).await {
                 Err(ClientError::Refused(error))
                     if error.retry_after().is_some()
@@ -191,9 +225,10 @@ impl Sources {
             wanted = last.map_or(&[], |last| &wanted[last + 1..]);
             let weight = events.iter().map(|event| weight_of(event.size_bytes())).sum();
             self.checks.fetch_add(weight, Ordering::Relaxed);
+            bytes += events.iter().map(Pdu::size_bytes).sum::<usize>();
             received.extend(events);
         }
-        Ok(received)
+        Ok(Received { events: received, cut_at: wanted.first().copied() })
     }
 }
 

@@ -17,6 +17,8 @@ use roomstate_room::PackedEvent;
 
 /// The most events in one chunk: a few milliseconds of a room's time, so that joins get theirs.
 pub const MAX_EVENTS: usize = 1024;
+/// A chunk ends with the event that takes its events' bodies past this size.
+pub const FULL_BYTES: usize = 2 << 20;
 
 /// Packs events, best with ancestors first.
 #[derive(Default)]
