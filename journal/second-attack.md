@@ -4,7 +4,7 @@
 attacked running release builds of `82032f4` with scripts, and found a dozen holes within half an hour. The lab's attacker had no move for any of it. It
 never redacts what it relays, never names a resident in an invite, and plays in rooms that are too small for the rules of large rooms.
 
-**The decision.** Each finding has a fix and a scripted test, which [SECURITY.md](../SECURITY.md#the-attacks-and-their-tests) lists. The lab's attacker has not learnt these moves.
+**The decision.** Each finding has a fix and a scripted test, which [SECURITY.md](../docs/contributors/checks.md#the-attacks-and-their-tests) lists. The lab's attacker has not learnt these moves.
 
 ## Waiting for a heal stopped the room
 
