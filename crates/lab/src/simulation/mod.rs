@@ -48,6 +48,9 @@ pub struct Args {
     /// The usual faults, with many rooms that are unloaded while clients write to them.
     #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges", "replica_gone", "notaries"])]
     many_rooms: bool,
+    /// With --notaries: none lies, but they are cut off or banned, and the member restarts.
+    #[arg(long, requires = "notaries")]
+    notary_partitions: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -133,6 +136,7 @@ fn launch(
     command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
     command.args(args.replica_gone.then_some("--replica-gone"));
     command.args(args.notaries.then_some("--notaries"));
+    command.args(args.notary_partitions.then_some("--notary-partitions"));
     command.args(args.comebacks.then_some("--comebacks")).args(args.merges.then_some("--merges"));
     command.args(args.many_rooms.then_some("--many-rooms"));
     platform::install(&mut command, library, seed);

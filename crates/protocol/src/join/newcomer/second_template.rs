@@ -4,6 +4,9 @@
 //! unchecked, for speed. So the second must work: the witnesses have to vouch for its parents
 //! before it is signed, and its other fields have to be those of a witness's own template.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
 use roomstate_event::ServerName;
 
 use super::Remote;
@@ -131,12 +134,13 @@ impl Newcomer {
         let quorum = self.quorum(&attempt.parents).filter(|it| it.is_possible_without(""))?;
         let timers = &self.config.timers;
         let has_waited = |wait| self.clock.has_reached(attempt.began + wait);
-        // If no contact is there, another template would not help.
-        let has_contact =
-            attempt.is_welcomed() || self.contacts().any(|(_, it)| it.template.is_some());
+        // If nobody is there to take the join, another template would not help.
+        let has_taker = attempt.is_welcomed()
+            || !attempt.helpers.is_empty()
+            || self.contacts().any(|(_, it)| it.template.is_some());
         let Some(upheld) = quorum.upheld().filter(|_| self.needed_senders(attempt).is_empty())
         else {
-            return (has_contact && has_waited(timers.join.join_doubt)).then_some(Doubt::Unvouched);
+            return (has_taker && has_waited(timers.join.join_doubt)).then_some(Doubt::Unvouched);
         };
         if self.is_stale(quorum, upheld, "")
             && (!quorum.is_open() || has_waited(timers.join.join_doubt))
@@ -198,7 +202,7 @@ impl Newcomer {
         candidates.sort_by_cached_key(|(name, remote, template)| {
             let is_preferred =
                 if wants_contact { remote.contact_of.is_some() } else { remote.is_witness };
-            std::cmp::Reverse((support(template), !is_first(name), is_preferred))
+            Reverse((support(template), !is_first(name), is_preferred))
         });
         candidates.into_iter().map(|(name, ..)| name.clone()).collect()
     }
@@ -279,7 +283,8 @@ impl Newcomer {
     }
 
     /// Without witnesses, nothing tells a good template from a bad one beforehand. A contact that
-    /// has turned down every join so far then gets one on its own template.
+    /// has turned down every join so far then gets one on its own template: the one that most of them offer,
+    /// or else that of the first which the user has named.
     fn sign_for_a_contact_that_took_none(&mut self) -> bool {
         let (Some(first), Some(last)) = (self.attempts.first(), self.attempts.last()) else {
             return false;
@@ -306,8 +311,20 @@ impl Newcomer {
         let contacts = self
             .untried_templates()
             .filter(|(name, remote, _)| remote.contact_of.is_some() && took_none(name));
-        let proposer = contacts.min_by_key(|(_, remote, _)| has_had_a_turn(remote));
-        let proposer = proposer.map(|(name, ..)| name.clone());
+        let contacts = Vec::from_iter(contacts);
+        // Every contact that offers a template can take the join on it, and one honest one is enough.
+        let offered_by = |template: &JoinTemplate| {
+            let alike = contacts.iter().filter(|(.., theirs)| {
+                theirs.parents() == template.parents() && theirs.has_auth_of(template)
+            });
+            BTreeSet::from_iter(alike.map(|(_, remote, _)| &remote.contact_of)).len()
+        };
+        let proposer = contacts.iter().min_by_key(|(_, remote, template)| {
+            let is_its_name = |name| Some(name) == remote.contact_of.as_ref();
+            let place = self.config.contacts.iter().position(is_its_name);
+            (has_had_a_turn(remote), Reverse(offered_by(template)), place)
+        });
+        let proposer = proposer.map(|&(name, ..)| name.clone());
         proposer.inspect(|proposer| self.sign_template_of(proposer)).is_some()
     }
 }
