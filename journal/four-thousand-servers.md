@@ -12,3 +12,5 @@
 
 **First run.** Does `c6ed40c2` keep every promise among 4,000 servers, if the machines have four cores and the newcomers ten minutes to finish? Which of the earlier delays remain when the machines are not full?
 One machine cannot hold 96 residents and 390 newcomers that become residents, and machines of two cores were 97% busy after the heal.
+
+**Second run.** The first passed. Do the promises and the join's p99 also hold in a mesh of 1,000 residents, each with one core? They need 1.1 TB of memory, so only 1,000 machines can say.
