@@ -14,3 +14,4 @@
 One machine cannot hold 96 residents and 390 newcomers that become residents, and machines of two cores were 97% busy after the heal.
 
 **Second run.** The first passed. Do the promises and the join's p99 also hold in a mesh of 1,000 residents, each with one core? They need 1.1 TB of memory, so only 1,000 machines can say.
+No more than 500 machines were to be had, so we ask the same of 500 residents and 3,500 newcomers, on the newest code. With seven newcomers each, of which several may become residents, a machine needs 8 GB, and so two cores.
