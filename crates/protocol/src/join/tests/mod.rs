@@ -1,5 +1,6 @@
 //! Stage 1 against scripted contacts and witnesses.
 
+mod absent_contacts;
 mod notaries;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -349,7 +350,30 @@ fn one_request_signs_two_joins_at_most() {
         world = world.contact(&format!("near{number}"), script);
     }
     let run = world.run();
+    assert_eq!((run.joins.len(), run.sender()), (2, "remote"));
+
+    world.contacts.reverse();
+    let run = world.run();
     assert_eq!((run.joins.len(), run.outcome.unwrap_err().maybe_saved.len()), (2, 2));
+}
+
+#[test]
+fn the_second_join_goes_to_the_template_that_most_contacts_offer_or_else_to_the_first_named() {
+    let lying = |parent| Script { lies: true, ..offering(parent, AUTH, honest(5)) };
+    let cut_off = |parent| Script {
+        fails: [None, Some(Failure::TimedOut), None],
+        ..offering(parent, AUTH, honest(5))
+    };
+    for bad in [lying, cut_off] {
+        let with_bad = |world: World| {
+            (0..5).fold(world, |world, it| world.contact(&format!("bad{it}"), bad(50 + it)))
+        };
+        let last = with_bad(World::default()).contact("y", honest(150)).contact("z", honest(160));
+        let first = with_bad(World::default().contact("y", honest(150)));
+        for run in [last.run(), first.run()] {
+            assert!((run.sender(), run.joins.len()) == ("y", 2) && run.ms < 3000, "{}", run.ms);
+        }
+    }
 }
 
 #[test]
