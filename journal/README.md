@@ -133,6 +133,7 @@ These are in the order in which they happened.
 - [who-merges.md](who-merges.md): today's rules against ranked mergers and a probation, under attack among 1,000 simulated residents.
 - [storm-tails.md](storm-tails.md): where the storm's slowest messages waited, and why a restart took a minute.
 - [large-storms.md](large-storms.md): how members crushed their popular witnesses on 96 machines, and what is left of that.
+- [four-thousand-servers.md](four-thousand-servers.md): why those runs could not pass, and what 96 and 500 machines did with more cores.
 - [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 

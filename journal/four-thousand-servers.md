@@ -15,3 +15,21 @@ One machine cannot hold 96 residents and 390 newcomers that become residents, an
 
 **Second run.** The first passed. Do the promises and the join's p99 also hold in a mesh of 1,000 residents, each with one core? They need 1.1 TB of memory, so only 1,000 machines can say.
 No more than 500 machines were to be had, so we ask the same of 500 residents and 3,500 newcomers, on the newest code. With seven newcomers each, of which several may become residents, a machine needs 8 GB, and so two cores.
+
+## The first run passed
+
+[The results](../docs/results/storm.md#4000-servers) have the figures. The join's p99 fell from 3.8 to 0.97 s, with 30% more newcomers and without the shortcut that had spared the witnesses.
+The seed differed too, so the cores were not measured alone. We had planned these changes, and **made none**:
+
+| Suspect | With four cores |
+|---|---|
+| A join waits for overloaded popular contacts | Two of 3,339 took over 2 s. Both began during the one-way cut, with another newcomer as their first contact. |
+| Handshakes at popular witnesses, and attempts that outlive their callers | The two most popular machines dropped 30 UDP packets, apart from the minute in which one's resident was paused. Attempts still outlive their callers. |
+| A restarted popular witness needs minutes | It was ready after 19 s, against 123. |
+
+What is left:
+
+- **Questions about ancestry are a popular witness's most frequent request**: 130 to 510 a second after the heal, against 70 to 180 for statements. In the worst minute each took 0.36 s.
+  Another 57 a second came after the last event had been sent, and we do not know why.
+- **The last leg is most of a message's way.** In the median, 99% of the residents have it after 0.49 s, and the members 1.2 s later. Among so many residents a feeder has only 1.25 rounds a second.
+- **The heal** takes 12 s at the median resident, and 28 s at the last.

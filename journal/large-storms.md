@@ -12,7 +12,7 @@ One machine cannot say: 96 residents of the full room need 70 GB of memory and 1
 
 A fourth run asks whether newcomers on default settings still lose true joins in the heal, now that a lack must last to count as an objection.
 
-[The results](../docs/results/storm.md#96-machines) have the figures. Each run had another seed, the first three had other machines, and several changes lie between two runs, so
+[The figures](#the-figures) are below, and [later runs](four-thousand-servers.md) had more cores. Each run had another seed, the first three had other machines, and several changes lie between two runs, so
 **no change was measured by itself**. What follows says what each removed from the profiles and the counts.
 
 ## A rehearsal on four machines found two bugs in name lookups
@@ -60,3 +60,49 @@ It was not. A user can send 46,000 messages dated an hour ahead before the membe
 - **A join waits for its contacts.** In the third run, 40 of the 60 joins over 4 s had no honest contact outside the four most popular residents.
 - **A connection attempt outlives its caller**, so an overloaded witness finishes handshakes that nobody waits for.
 - **The machines were full.** Members, the tunnel and the harness left a popular resident half a core or less, and the host took up to half of some machines' time. A resident with a machine of its own was not measured.
+
+## The figures
+
+These have the full room and the full schedule of 3,000 newcomers, with 96 residents and 61 attackers. Each machine has two cores, one resident and 31 newcomers. Round trips are 25 to 230 ms,
+0.1% of packets are lost, and packets may be 60,000 bytes. Machines differ in speed by up to a factor of two, their traffic goes through tunnels that use the same cores, and the host took up to half of some machines' time.
+
+    roomstate-lab storm --hosts HOSTS --scale 1 --newcomers 3000 --patience 120 --seed SEED ...      # --one-default-in 30 for 4302 and 4304
+
+Each column is one run, the newest first. Times are in seconds, as p50 / p99. **The newest run misses every target for time, and every run fails the storm's own checks.**
+
+| Commit, seed | `8952ba57`, 4304 | `e685df22`, 4303 | `1a019421`, 4302 | `3faad224`, 4301 | Target |
+|---|---|---|---|---|---|
+| Wrong states, lost events | 0 | 0 | 0 | 0 | 0 |
+| Residents without the final state, of 87 | 0 | 1 | 1 | 2 | 0 |
+| Newcomers without it, or that called it stale | 1 | 1 | 60 | 2,734 | 0 |
+| Messages that timelines lacked, in all | 0 | 0 | 18,369 | 416 | 0 |
+| Users' joins never acknowledged, of 6,666 | 0 | 0 | 1,951 | 2,472 | 0 |
+| Joins with an honest contact in reach | 2,627 | 2,465 | 2,653 | 2,628 | |
+| **Verified join** | **0.51 / 3.8** | 0.55 / 9.1 | 0.70 / 12 | 0.83 / 31 | p99 1 |
+| … before the heal | 0.29 / 1.4 | 0.29 / 1.0 | 0.36 / 4.1 | 0.47 / 2.1 | |
+| … the slowest | 44 | 53 | 39 | 208 | |
+| First message with a quorum in reach | 0.90 / 6.3 | 1.1 / 11 | 1.3 / 17 | 1.7 / 35 | p99 1.5 |
+| … of all, p99 | 17 | 13 | 18 | 34 | |
+| After a quorum's return, the longest wait | 4.2 | 6.0 | 5.7 | 2.8: met | 3 |
+| A message reaches 99% | 2.5 / 83 | 17 / 88 | 19 / 135 | 67 / 364 | 0.7 / 5 |
+| … p99 outside the heal | 34 | 14 | 9.7 | 232 | 2 |
+| Live residents have merged both sides, median and last | 25, 122 | 25, 421 | 25, 391 | 30, never | 15 |
+| The most popular resident is ready after its restart | 123 | 377 | never | never | |
+| A resident's processor time, median | 231 | 241 | 247 | 345 | |
+| A resident's memory at worst, in MiB | 1,093 | 1,093 | 1,158 | 1,092 | 650 |
+| Newcomers that had become residents | 11 of 277 | 9 of 249 | 6 of 273 | 2 of 256 | |
+| On default settings, about 90: verified join | 0.86 / 42 | | 1.1 / 162 | | |
+| … true joins that were withdrawn | 0 | | 39 | | 0 |
+
+- The runs ended two minutes after the last arrival, long before the 20 minutes that becoming a resident may take. So nearly all of those newcomers count as unfinished.
+- **The first three columns have a shortcut that proved unsafe and is gone.** Members now ask their witnesses more often about gaps, and we have not measured what that costs.
+- **The popular residents limit the join.** In the newest run, joins with no honest contact outside the four most popular had a p99 of 12.6 s, and the others 2.5 s.
+- The storm has not run with 1,000 residents of the full room.
+
+## A thousand members on one machine
+
+    roomstate-lab storm --room-scale 0.1 --residents 32 --newcomers 1000 --duration 180 --patience 60 --one-resident-in 10000 --set threads=2 --seed 4321
+
+This ran once, at `8952ba57`, beside other work that took the load of 32 cores above 260. So it shows the harness's capacity and an overloaded federation, and nothing about speed.
+Each of the six processes with proxies had at most about 9,600 file descriptors. No answer was wrong, nothing was lost, and all servers agreed at the end.
+**It failed the storm's checks even so:** 3 newcomers did not finish, 666 of 2,000 users' joins were never acknowledged, and timelines were late. The verified join took 6.5 / 96 s.
