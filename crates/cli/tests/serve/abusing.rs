@@ -75,6 +75,10 @@ pub fn export(node: &Node, room_id: &str) -> Vec<Pdu> {
 
 #[test]
 fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
+    [false, true].into_iter().for_each(check_stacked_merges);
+}
+
+fn check_stacked_merges(has_event_on_top: bool) {
     let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let room_id = node.create_room(json!({"creator": node.user("ada")}));
     let eve = Member::of(&node, &room_id);
@@ -89,12 +93,14 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     // They are stacked up behind one event, so that all could be resolved at one stroke.
     let trigger = eve.message(vec![head]);
     let merges: Vec<_> = (0..6).map(|_| eve.message(vec![trigger.id(), eve.join.id()])).collect();
-    let on_top = eve.message(vec![merges[5].id()]);
-    let stack = [merges, vec![on_top]].concat();
+    let on_top = has_event_on_top.then(|| eve.message(vec![merges[5].id()]));
+    let stack = [merges, Vec::from_iter(on_top)].concat();
     leave_waiting(&eve.stranger, &node, &stack);
     send(&eve.stranger, &node, std::slice::from_ref(&trigger)).unwrap();
     // The event on top counts too, if it has woken in a job whose time was up.
-    assert!((6..=7).contains(&metric(&node, "postponed_events_total")));
+    assert!(
+        (6..=6 + u64::from(has_event_on_top)).contains(&metric(&node, "postponed_events_total"))
+    );
 
     // Some have to outlast a crash, which only those do that are acknowledged.
     eventually(|| send(&eve.stranger, &node, &stack).is_ok_and(has_all));

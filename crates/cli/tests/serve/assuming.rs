@@ -33,7 +33,7 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
     let mut node = node.with("--replica", &names[1]).started();
     let peer = peer.with("--replica", &names[0]).started();
     [&node, &peer].into_iter().for_each(Node::wait_until_ready);
-    save_with_copy(&node, &Vec::from_iter(events.iter().filter(|&it| it != topic).cloned()));
+    node.save(&Vec::from_iter(events.iter().filter(|&it| it != topic).cloned()));
     let public = |node: &Node| {
         [&story.create, &story.alice, &story.power, &story.rules, &story.bob, ban].map(|event| {
             let answer = node.get(&room_path(room, &format!("state/{}?inline=false", event.id())));
@@ -73,7 +73,6 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
         assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("assumed")));
     }
     eventually(|| peer.state_at(rejoin).json["status"] == "not_yet_resolvable");
-    [&node, &peer].into_iter().for_each(|it| save_with_copy(it, &events[..1]));
     // A copy counts only once it has a state at the replica too.
     fs::copy(node.path("state"), peer.path("state")).unwrap();
     assert_eq!(assume(&peer, &["state", room, &at, "--file", "state"]).0, 0);
@@ -81,7 +80,7 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way_when_withdrawn() {
     let join = node.in_room(room, "membership", join).json;
     assert_eq!(join["event"]["prev_events"], json!([merge.id()]));
 
-    save_with_copy(&peer, std::slice::from_ref(topic));
+    peer.save(std::slice::from_ref(topic));
     eventually(|| holds(&node, topic));
     assert_eq!(node.state_at(rejoin).json, answer.json);
     assert_eq!(assume(&node, &["withdraw", room, "state", &at]).0, 0);
@@ -300,12 +299,6 @@ fn an_assumption_of_an_earlier_version_is_in_force_and_stays_the_operator_s() {
     assert_assumed(&node.state_at(&story.rejoin), "state", &story.merge);
     let listed = &assume(&node, &["list", story.merge.room_id()]).1[0];
     assert_eq!(json!([listed["from"], listed["automatic"]]), json!(["b.example", false]));
-}
-
-/// Replicas ask for a retry until each has learnt of the other's start.
-fn save_with_copy(node: &Node, events: &[Pdu]) {
-    eventually(|| node.try_save(events).is_some_and(|it| it.status != 429));
-    node.save(events);
 }
 
 fn as_value(event: &Pdu) -> Value {

@@ -1,6 +1,7 @@
 //! Servers that the operator never heard of, played by the test: Matrix servers and liars.
 
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use axum::extract::Path;
 use axum::routing::get;
@@ -10,6 +11,7 @@ use roomstate_federation::{
     Client, ClientError, ClientSettings, Identity, Keyring, Limits, Listener, Request, escape,
 };
 use roomstate_node::sync::chunk::{Packer, unpack};
+use roomstate_protocol::Timers;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -372,6 +374,16 @@ fn a_welcome_needs_the_join_to_be_signed_by_its_origin() {
 
 #[test]
 fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
+    // On one choice of twenty parents, they would leave 192.
+    let heads = heads_after_joins(1);
+    assert!(heads < 150, "{heads} heads");
+    // So many handshakes may take long enough for the chosen heads to settle.
+    let (began, heads) = (Instant::now(), heads_after_joins(200));
+    assert!(heads < 150 || began.elapsed() >= Timers::DEFAULT.parents.settling, "{heads} heads");
+}
+
+/// 200 users join side by side, and then 12 more. Of the 200, the operator posts all but the first `handshakes`.
+fn heads_after_joins(handshakes: usize) -> usize {
     let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
     let room_id = node.create_room(json!({"creator": node.user("ada")}));
     let join = |number: usize| {
@@ -379,9 +391,10 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
     };
     let heads = || node.get(&room_path(&room_id, "state")).ids("heads").len();
     let joins = Vec::from_iter((0..200).map(join));
-    assert!(stranger.put_join(&node, &joins[0]));
-    // That has brought the key. The others come at once, since chosen heads settle after 30 seconds.
-    node.save(&joins[1..]);
+    assert!(joins[..handshakes].iter().all(|join| stranger.put_join(&node, join)));
+    if handshakes < joins.len() {
+        node.save(&joins[handshakes..]);
+    }
     assert_eq!(heads(), 200);
     // They ask at once, since a head is left to one template for only half a second.
     let together: Vec<_> = std::thread::scope(|scope| {
@@ -389,9 +402,7 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
         asking.into_iter().map(|it| it.join().unwrap()).collect()
     });
     assert!(together.iter().all(|join| stranger.put_join(&node, join)));
-    // On one choice of twenty parents, they would leave 192.
-    let heads = heads();
-    assert!(heads < 150, "{heads} heads");
+    heads()
 }
 
 #[test]

@@ -793,6 +793,35 @@ mod tests {
     }
 
     #[test]
+    fn five_rounds_a_second_go_on_through_silence_dissent_and_recovery() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        bench.subscribe(1, 1, &["a", "b", "c"], 2);
+        bench.subscribe(2, 2, &["a", "b"], 2);
+        let mut after = |down: &[&'static str], gloomy: &[&'static str], seconds| {
+            (bench.down, bench.gloomy) = (down.into(), gloomy.into());
+            bench.run(seconds);
+            bench.run(10);
+            let sealed =
+                [1, 2].map(|id| Vec::from_iter(bench.sealed_for(id).iter().map(|it| it.concat())));
+            (sealed, ["a", "c"].map(|it| bench.questions_to(it)))
+        };
+        let (sealed, [_, to_c]) = after(&[], &["a", "b", "c"], 2);
+        assert_eq!(sealed, [["ab"; 50]; 2]);
+        assert_eq!(to_c, 0, "no further witness is asked if all dissent");
+
+        let (sealed, [to_a, _]) = after(&["a"], &[], 5);
+        assert_eq!(sealed, [vec!["bc"; 50], vec![]]);
+        assert!(to_a < 8, "a witness that is down is asked less often, not {to_a} times");
+
+        assert_eq!(after(&[], &["a"], 15).0, [["bc"; 50], ["ab"; 50]]);
+
+        // A round that waits for the silent witness is overtaken by the next.
+        let (sealed, [_, to_c]) = after(&["c"], &["a"], 5);
+        assert_eq!(sealed, [vec!["ab"; 50 - to_c], vec!["ab"; 50]]);
+        assert!(to_c < 8, "{to_c}");
+    }
+
+    #[test]
     fn one_address_cannot_keep_all_the_places() {
         let mut bench = Bench::new(4);
         (1..=5).for_each(|id| bench.subscribe(id, 66, &["a"], 1));
