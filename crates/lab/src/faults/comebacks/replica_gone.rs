@@ -79,17 +79,18 @@ impl Story {
             // This is acknowledged only once the replica counts again.
             self.rename(gone, random).await?;
             rest(10_000..15_000, random).await;
+            for server in roles {
+                if !within(PATIENCE, || self.counts_all_replicas(server)).await {
+                    let what = format!("server {server} never lets server {gone} back in");
+                    self.findings.add(Promise::Converges, what);
+                    return Ok(());
+                }
+            }
             let began = self.clients.now();
             self.lose(one, &*machines[one], Loss::Machine, random).await?;
             self.note_fault(Fault::OldDisk, vec![one], began);
             drop(turns);
             self.converge().await;
-            for server in roles {
-                if !within(PATIENCE, || self.counts_all_replicas(server)).await {
-                    let what = format!("server {server} never lets server {gone} back in");
-                    self.findings.add(Promise::Converges, what);
-                }
-            }
         }
         Ok(())
     }
