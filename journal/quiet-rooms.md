@@ -25,3 +25,15 @@ took 0.8% without the member. Servers of `3609784` with 70 rooms were upgraded o
 - The start and the memory missed their targets. A heap profile of 4,500 joined rooms had 26 MiB in the joins' tasks and 14 MiB in copies of their records, of 124 MiB.
   A seventh of the start read every record a second time, and another seventh parsed events only to drop them. Those were removed after the run, which has not been repeated.
   Started alone on that run's folders, a development build then had 198 MiB (the resident) and 233 MiB (the member), without the program's 54 MiB of pages.
+
+**A second trimming** (`cb855b6`). Each probe of `/ready` or `/metrics` parsed the key documents of every idle room, which kept 34 MiB. A member's joins had 100 MiB in tasks, which had room
+for several copies of their records. A start also parsed each join's certificate. The changes were not timed one by one. Three alternating runs on a quiet machine, one core each:
+
+| Just after a start | Before | After |
+|---|---|---|
+| A resident of 10,000 joined rooms | 256 to 257 MiB | 226 MiB |
+| A member of 5,000 | 286 MiB | 210 to 211 MiB |
+| … ready | 1.58, 1.61, 1.99 s | 1.34, 1.30, 1.69 s |
+
+The resident took 11.5 to 12 s with both programs, since the member was still down and a start waits for a silent server. In `bench rooms`, at a load of 60 or more, it took 3.8 s,
+and had 293 MiB once 200 rooms had been loaded. Both still miss their targets.
