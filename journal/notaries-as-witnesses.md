@@ -53,12 +53,12 @@ In both, nobody feeds it, and an honest server lacks the parents. No rule can wi
 
 | Whose lack of the parents withdraws the join | Result |
 |---|---|
-| Any objector's (until 2b2e0e85) | A true join was `lost` after four minutes with the wrong notary |
+| **Any objector's** | Chosen. A true join is `lost` after four minutes with the wrong notary, and holds again after the heal |
 | Nobody's (reasoned) | A false join outlasts an honest server in its link |
 | A contact's (reasoned) | Liars who go on feeding, and withhold the history, outlast an honest notary |
-| **A contact's, and anybody's once the member has been fed for two minutes without history** | Chosen |
+| A contact's, and anybody's once the member has been fed for two minutes without history (41fb8636) | The true join held. But without an honest contact, a false one whose liars had vanished stayed `verified` |
 
-So without an honest contact, a join whose liars have vanished now stays `verified`, read-only and contested. Repeating it through the objector ends that.
+The last rule let an attack succeed that the first stops. The first one's cost ends with the partition, during which the member cannot send anyway.
 The lack is read from a question for a statement, since the join itself is refused earlier if no notary is left to sign its key.
 
 `simulate --notaries --notary-partitions` plays eight such stories. Of the seven that were run against 2b2e0e85, six failed. They also showed these wrong guesses:

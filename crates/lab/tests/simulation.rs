@@ -54,7 +54,7 @@ fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
 }
 
 #[test]
-fn a_member_on_the_room_s_notaries_tells_partitions_and_bans_from_lies() {
+fn a_member_on_the_room_s_notaries_recovers_from_partitions_and_bans() {
     let summary = simulate(1, 8, &["--notaries", "--notary-partitions"]);
     assert_eq!(summary["faults"].as_object().unwrap().len(), 8, "{summary}");
 }

@@ -8,15 +8,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{now, now_ms};
-use roomstate_protocol::join::cross_check::{
-    Believed, HistoryWait, Opinion, Questioning, Stall, add_referred,
-};
+use roomstate_protocol::join::cross_check::{Believed, Opinion, Questioning, add_referred};
 use roomstate_protocol::join::{ChosenBy, Failure, Referral, TemplateQuery};
 use roomstate_protocol::{Backoff, Timers};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Join, JoinStatus, Parts, SavedJoin, Stage, Withdrawal, client, membership, refusals};
 use crate::member::Member;
@@ -31,8 +28,6 @@ struct CrossCheck<'a> {
     member: &'a Member,
     event: Pdu,
     at_join: Believed,
-    /// The contacts, and the residents that stand for those which are only members.
-    chosen: Mutex<BTreeSet<ServerName>>,
 }
 
 /// If a join rests on the room's notaries, has it go on to stage 3 as soon as there is a reason.
@@ -44,8 +39,7 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
     };
     let Some(beginning) = membership::saved_beginning(&saved) else { return };
     let at_join = Believed { heads: beginning.parents, state_hash: beginning.state_hash };
-    let (event, chosen) = (beginning.join, Mutex::default());
-    let check = CrossCheck { parts, join, member, event, at_join, chosen };
+    let check = CrossCheck { parts, join, member, event: beginning.join, at_join };
     drop(saved);
     let read_only = async {
         member.until_read_only().await;
@@ -84,7 +78,6 @@ impl CrossCheck<'_> {
     /// Asks each server again and again, until it objects.
     async fn keep_asking(&self, contacts: Vec<ServerName>) {
         let Some(JoinStatus { held_by, contested_by, .. }) = self.join.status() else { return };
-        self.chosen.lock().extend(contacts.iter().cloned());
         let others = held_by.into_iter().chain(self.member.witnesses());
         let mut servers = BTreeSet::from_iter(contacts.iter().cloned().chain(others));
         let ask = async |name: ServerName, pause| {
@@ -104,9 +97,7 @@ impl CrossCheck<'_> {
                 && contacts.contains(&name)
                 && let Some(referral) = self.referral_of(&name).await
             {
-                let residents = add_referred(&mut servers, referral.clone());
-                let asked = referral.residents.into_iter().filter(|it| servers.contains(it));
-                self.chosen.lock().extend(asked);
+                let residents = add_referred(&mut servers, referral);
                 residents.into_iter().for_each(|resident| opinions.push(ask(resident, soon)));
             }
             opinions.push(ask(name, *TIMERS.join.cross_check.end()));
@@ -117,17 +108,23 @@ impl CrossCheck<'_> {
     /// One that does take it can give the history itself, and a slow history alone may be honest overload.
     async fn watch_for_loss(&self) {
         self.join.until(|saved| saved.contested.is_some()).await;
-        let mut wait = HistoryWait::new(now().time);
+        let (began, mut last_progress) = (Instant::now(), (0, Instant::now()));
         loop {
             sleep(TIMERS.feed.member_stale).await;
             let Some(status) = self.join.status().filter(|it| it.withdrawn.is_none()) else {
                 continue;
             };
-            let stall = wait.look(status.events_fetched, self.is_fed(), now().time, TIMERS);
-            let Some(stall) = stall else { continue };
+            if status.events_fetched != last_progress.0
+                && began.elapsed() < TIMERS.join.history_check
+            {
+                last_progress = (status.events_fetched, Instant::now());
+            }
+            if last_progress.1.elapsed() < *TIMERS.join.cross_check.start() {
+                continue;
+            }
+            last_progress.1 = Instant::now();
             for name in status.contested_by {
-                let has_say = stall == Stall::Withheld || self.chosen.lock().contains(&name);
-                if self.rules_out_join(&name, has_say).await {
+                if self.rules_out_join(&name).await {
                     let reason = format!("{name} contests the join, and its history does not come");
                     return self.join.withdraw(Withdrawal::Lost, reason).await;
                 }
@@ -135,9 +132,9 @@ impl CrossCheck<'_> {
         }
     }
 
-    /// Whether a server does not take the join, and signs another state or other seals before it, which no
-    /// partition can cause. If it `has_say`, it is enough that it refuses the join or lacks its parents.
-    async fn rules_out_join(&self, name: &ServerName, has_say: bool) -> bool {
+    /// Whether a server does not take the join, and refuses it, lacks its parents, or signs another state before it.
+    /// A partition can cause that lack too, but so can liars that have invented the parents and vanished.
+    async fn rules_out_join(&self, name: &ServerName) -> bool {
         let Err(failure) = client::send_join(&self.parts.client, name, &self.event).await else {
             return false;
         };
@@ -146,8 +143,8 @@ impl CrossCheck<'_> {
         let inquiry = Inquiry { room_id: &self.join.room_id, at, via: "", timeout };
         match self.parts.witnesses.ask(name, inquiry).await.map_err(client::failure) {
             Ok(reply) if self.at_join.is_contradicted_by(&reply.signed.statement) => true,
-            Err(Failure::LacksParents(_)) => has_say,
-            _ => has_say && failure.turns_down(),
+            Err(Failure::LacksParents(_)) => true,
+            _ => failure.turns_down(),
         }
     }
 

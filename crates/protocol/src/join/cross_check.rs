@@ -1,7 +1,7 @@
 //! Holding a state that a room's notary has signed against what other servers sign.
 //!
 //! An objection proves nothing, and silence shows nothing. All that follows from one is that the member
-//! recomputes the room, which decides. Only if the history does not come can the join be given up without that.
+//! recomputes the room, which decides.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -100,59 +100,6 @@ impl Questioning {
     }
 }
 
-/// Why the history of a contested join is overdue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stall {
-    /// Those who have it are out of reach. They may be liars that have vanished, or beyond a partition, so
-    /// only the servers that the user has chosen have a say.
-    OutOfReach,
-    /// The member is fed, and still gets none. Any server that has objected has a say.
-    Withheld,
-}
-
-/// The wait for that history.
-pub struct HistoryWait {
-    began: Time,
-    looked_at: Time,
-    events_fetched: u64,
-    /// How long no event has come, in all and while the member was fed.
-    stalled: Duration,
-    withheld: Duration,
-}
-
-impl HistoryWait {
-    /// Begins at the first objection.
-    pub fn new(now: Time) -> Self {
-        let (events_fetched, stalled, withheld) = Default::default();
-        Self { began: now, looked_at: now, events_fetched, stalled, withheld }
-    }
-
-    /// Notes how far the history has come. Reports a stall whenever it has lasted long enough once more.
-    pub fn look(
-        &mut self,
-        events_fetched: u64,
-        is_fed: bool,
-        now: Time,
-        timers: &Timers,
-    ) -> Option<Stall> {
-        let passed = now.since(std::mem::replace(&mut self.looked_at, now));
-        self.stalled += passed;
-        self.withheld += if is_fed { passed } else { Duration::ZERO };
-        // A liar could keep a trickle up for ever.
-        if std::mem::replace(&mut self.events_fetched, events_fetched) != events_fetched
-            && now.since(self.began) < timers.join.history_check
-        {
-            (self.stalled, self.withheld) = Default::default();
-        }
-        let patience = *timers.join.cross_check.start();
-        if self.stalled < patience {
-            return None;
-        }
-        self.stalled = Duration::ZERO;
-        Some(if self.withheld < patience { Stall::OutOfReach } else { Stall::Withheld })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -207,34 +154,6 @@ mod tests {
         for (status, errcode) in [(404, "M_UNKNOWN"), (404, "M_UNRECOGNIZED"), (403, "M_UNKNOWN")] {
             assert_eq!(refused(status, errcode), Opinion::Unknown);
         }
-    }
-
-    /// The stalls of half an hour, by the minute. `at` gives a minute's events, and whether the member is fed.
-    fn stalls(at: impl Fn(u64) -> (u64, bool)) -> Vec<(u64, Stall)> {
-        let mut wait = HistoryWait::new(Time::ZERO);
-        let look = |minute| {
-            let (events, is_fed) = at(minute);
-            let now = Time::ZERO + Duration::from_secs(60 * minute);
-            Some((minute, wait.look(events, is_fed, now, &Timers::DEFAULT)?))
-        };
-        (1..=30).filter_map(look).collect()
-    }
-
-    #[test]
-    fn a_history_counts_as_withheld_only_for_the_time_in_which_the_member_is_fed() {
-        let withheld_at = |at: fn(u64) -> (u64, bool)| {
-            stalls(at).into_iter().find(|it| it.1 == Stall::Withheld).map(|it| it.0)
-        };
-        assert_eq!(stalls(|_| (0, false))[..2], [(2, Stall::OutOfReach), (4, Stall::OutOfReach)]);
-        assert_eq!(withheld_at(|_| (0, false)), None);
-        assert_eq!(withheld_at(|_| (0, true)), Some(2));
-        assert_eq!(withheld_at(|minute| (0, minute > 9)), Some(12), "a heal gets its time");
-        assert_eq!(
-            withheld_at(|minute| (0, minute % 2 == 1)),
-            Some(4),
-            "pauses gain a liar little"
-        );
-        assert_eq!(withheld_at(|minute| (minute, true)), Some(21), "nor does a trickle");
     }
 
     #[test]

@@ -49,8 +49,10 @@ impl Story {
         self.join_in_a_partition(&[CONTACT]).await?;
         self.cut_off(&[CONTACT, NOTARY]);
         self.require_status(REFUTATION, |it| self.lists(it, "contested_by", SECOND_NOTARY)).await;
-        self.require_never("withdrawn").await;
+        // Liars that have invented the parents and vanished look the same.
+        self.require_status(REFUTATION, |it| it["withdrawn"] == "lost").await;
         self.cut_off(&[]);
+        self.require_status(2 * PATIENCE, |it| it["withdrawn"].is_null()).await;
         self.talk(MEMBER, 2 * PATIENCE).await;
         self.require_never("withdrawn").await;
         Ok(())
