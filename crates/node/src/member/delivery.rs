@@ -279,7 +279,8 @@ async fn offer_again(member: &Member) {
     let (Some(oldest), Some(newest)) = (outbox.first(), outbox.last().map(|it| it.pdu.id())) else {
         return;
     };
-    if let Ok(anchor) = member.ask_witnesses(&At::Event(newest)).await {
+    let signed = member.ask_witnesses(&At::Event(newest)).await;
+    if let Ok(anchor) = &signed {
         // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
         // not merged yet, and later events must go on citing it.
         if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
@@ -297,7 +298,12 @@ async fn offer_again(member: &Member) {
     let mut witnesses = Vec::from_iter(member.witnesses());
     witnesses.sort_by_key(|name| oldest.saved_by.iter().position(|it| it == name));
     let all = Vec::from_iter(outbox.iter().map(|event| Outgoing::new(event.pdu.clone())));
-    let _ = member.offer((witnesses, member.policy.threshold()), &all, committed(&outbox)).await;
+    let asked = (witnesses, member.policy.threshold());
+    match signed {
+        // One notary has signed for them, so another's refusal gives none up.
+        Ok(_) => drop(member.hand_to_enough(asked, &all, committed(&outbox)).await),
+        Err(_) => drop(member.offer(asked, &all, committed(&outbox)).await),
+    }
 }
 
 /// Keeps the acknowledged events of a membership that a new join replaces.
