@@ -50,11 +50,10 @@ fn a_referral_finishes_the_join_of_a_contact_that_falls_silent_after_its_templat
 }
 
 #[test]
-fn no_referral_stands_in_for_a_contact_that_has_never_answered_unless_the_witnesses_vouch() {
+fn no_referral_stands_in_for_a_contact_that_has_never_answered() {
     let cast = with_silent_contact();
     let [contact, witness, referral] = &cast.rogues[..] else { panic!() };
     contact.on("make_join", |_| pending());
-    witness.on("statement", |_| pending());
     let node = cast.newcomer(&[&witness.name], 1);
     let reply = cast.ask_to_join(&node, &[&contact.name], "verified");
     reply.assert_error(502, "M_UNABLE_TO_AUTHORISE_JOIN");

@@ -77,8 +77,12 @@ impl Attempt {
         self.welcomes().next().is_some()
     }
 
+    pub fn has_failure(&self, matches: impl Fn(&Failure) -> bool) -> bool {
+        self.senders.values().filter_map(|sender| sender.request.failure.as_ref()).any(matches)
+    }
+
     pub fn is_lacked(&self) -> bool {
-        self.senders.values().any(|it| matches!(it.request.failure, Some(Failure::LacksParents(_))))
+        self.has_failure(|failure| matches!(failure, Failure::LacksParents(_)))
     }
 
     /// Why the last request to a resident has failed.

@@ -5,7 +5,7 @@ use roomstate_event::ServerName;
 
 use super::attempt::{Attempt, Sender};
 use super::request::Request;
-use super::{Action, ChosenBy, MAX_REFERRALS, Newcomer};
+use super::{Action, ChosenBy, Failure, MAX_REFERRALS, Newcomer};
 
 /// A history of up to this many events is checked in about a second.
 const SMALL_ROOM_EVENTS: usize = 100_000;
@@ -51,11 +51,13 @@ impl Newcomer {
     }
 
     /// Whether a contact has done what it could: it is itself a needed witness, or it lacks the
-    /// parents, or it is slow, busy or down.
+    /// parents, or it has given a template and is slow to save the join.
     fn needs_helpers(&self, attempt: &Attempt) -> bool {
         let is_stuck = || {
+            let is_busy = attempt.has_failure(|failure| matches!(failure, Failure::Busy(..)));
             let is_slow = || {
-                attempt.senders.values().any(|sender| !sender.request.has_failed_for_good())
+                (attempt.is_awaited() || is_busy)
+                    && self.contacts().any(|(_, remote)| remote.template.is_some())
                     && self.clock.has_reached(self.began + self.config.timers.join.contact_overdue)
             };
             // Beside a notary's statement, no helper's can stand in for a contact's.
@@ -64,12 +66,7 @@ impl Newcomer {
         let quorum = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some());
         let Some(quorum) = quorum else { return false };
         let Some(upheld) = quorum.upheld() else {
-            // Otherwise one lying witness could have a history taken from its fellows alone.
-            let has_contact = self.contacts().any(|(_, remote)| remote.template.is_some());
-            return !attempt.is_welcomed()
-                && self.needs_history()
-                && (has_contact || attempt.is_lacked())
-                && is_stuck();
+            return !attempt.is_welcomed() && self.needs_history() && is_stuck();
         };
         let mut senders =
             attempt.welcomes().filter(|(_, statement)| *statement == upheld).peekable();

@@ -308,10 +308,8 @@ impl Newcomer {
 
     fn send_requests(&mut self) {
         let wants_signed = self.search.wants_signed;
-        // An earlier request's join needs no template, but may need the residents that one names.
-        let has_signed = self.attempts.iter().any(|attempt| attempt.proposer.is_some());
         for (name, remote) in &mut self.servers {
-            let is_wanted = remote.contact_of.is_some() || !has_signed;
+            let is_wanted = remote.contact_of.is_some() || self.attempts.is_empty();
             if (is_wanted || self.search.is_active) && remote.request.take_if_due(&self.clock) {
                 let server = name.clone();
                 self.actions.push_back(Action::AskForTemplate { server, wants_signed });

@@ -134,13 +134,12 @@ impl Newcomer {
         let quorum = self.quorum(&attempt.parents).filter(|it| it.is_possible_without(""))?;
         let timers = &self.config.timers;
         let has_waited = |wait| self.clock.has_reached(attempt.began + wait);
-        // If nobody is there to take the join, another template would not help.
-        let has_taker = attempt.is_welcomed()
-            || !attempt.helpers.is_empty()
-            || self.contacts().any(|(_, it)| it.template.is_some());
+        // If no contact is there, another template would not help.
+        let has_contact =
+            attempt.is_welcomed() || self.contacts().any(|(_, it)| it.template.is_some());
         let Some(upheld) = quorum.upheld().filter(|_| self.needed_senders(attempt).is_empty())
         else {
-            return (has_taker && has_waited(timers.join.join_doubt)).then_some(Doubt::Unvouched);
+            return (has_contact && has_waited(timers.join.join_doubt)).then_some(Doubt::Unvouched);
         };
         if self.is_stale(quorum, upheld, "")
             && (!quorum.is_open() || has_waited(timers.join.join_doubt))

@@ -1,6 +1,5 @@
 //! Stage 1 against scripted contacts and witnesses.
 
-mod absent_contacts;
 mod notaries;
 
 use std::collections::{BTreeMap, BTreeSet};
