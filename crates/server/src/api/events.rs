@@ -162,15 +162,16 @@ pub(super) async fn export(
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
-    // Whoever reads the export has none of our assumptions.
-    let count_assumed = |room: &mut LiveRoom| Ok(room.assumed_len() + room.skipped().len());
-    let assumed = room.run(Priority::Live, count_assumed).await?;
-    let waiting = [(WAITING_HEADER, assumed + waiting_in(&server, &room))];
+    let waiting = waiting_in(&server, &room);
     let extent = |room: &mut LiveRoom| {
         let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
-        Ok((room.len(), room.incarnation(), room.require_serving().is_ok() && !has_lost))
+        // Whoever reads the export has none of our assumptions.
+        let assumed = room.assumed_len() + room.skipped().len();
+        Ok((room.len(), assumed, room.incarnation(), room.require_serving().is_ok() && !has_lost))
     };
-    let (length, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
+    let (length, assumed, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
+    // Events may have begun or ceased to wait while that job was in the queue.
+    let waiting = [(WAITING_HEADER, assumed + waiting.max(waiting_in(&server, &room)))];
     partial.require(is_whole)?;
     // Whoever counts lines has no use for a token, which takes a pass over all IDs.
     let next = match from {
