@@ -65,6 +65,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [two-join-events.md](two-join-events.md): why a join leaves two events at most.
 - [the-join-s-waits.md](the-join-s-waits.md): where joins and first messages waited, and why a newcomer without a notary needs four round trips.
 - [notaries-as-witnesses.md](notaries-as-witnesses.md): the fast join without configuration, and what a notary may not do.
+- [A join whose contacts are all out of reach](absent-contacts.md)
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.
@@ -133,6 +134,7 @@ These are in the order in which they happened.
 - [who-merges.md](who-merges.md): today's rules against ranked mergers and a probation, under attack among 1,000 simulated residents.
 - [storm-tails.md](storm-tails.md): where the storm's slowest messages waited, and why a restart took a minute.
 - [large-storms.md](large-storms.md): how members crushed their popular witnesses on 96 machines, and what is left of that.
+- [four-thousand-servers.md](four-thousand-servers.md): why those runs could not pass, and what 96 and 500 machines did with more cores.
 - [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 
@@ -167,6 +169,7 @@ These are in the order in which they happened.
 - [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [layout.md](layout.md): cutting the server into crates, and the size that was not reached.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
+- [One judge of redactions](one-judge-of-redactions.md): why a kick counts after a reset has undone it, and what a member asks its witnesses.
 - [Tests on a slow machine](tests-on-a-slow-machine.md): tests that assumed which of two things is faster, and the faults that injected pauses found.
 
 ## Bugs

@@ -54,7 +54,7 @@ fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
 }
 
 #[test]
-fn a_member_on_the_room_s_notaries_tells_partitions_and_bans_from_lies() {
+fn a_member_on_the_room_s_notaries_recovers_from_partitions_and_bans() {
     let summary = simulate(1, 8, &["--notaries", "--notary-partitions"]);
     assert_eq!(summary["faults"].as_object().unwrap().len(), 8, "{summary}");
 }
@@ -82,6 +82,11 @@ fn merges_of_the_whole_room_hide_no_join_from_members() {
     assert!(summary["faults"]["kill"].as_u64().unwrap() >= 3 * 12, "{summary}");
     // Each room has about 2,200 events to begin with.
     assert!(summary["acknowledged"].as_u64().unwrap() >= 2300 * 12, "{summary}");
+}
+
+#[test]
+fn rooms_that_are_unloaded_under_faults_lose_nothing() {
+    simulate(1, 2, &["--many-rooms"]);
 }
 
 #[test]

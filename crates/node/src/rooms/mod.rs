@@ -89,7 +89,7 @@ pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 
 pub use self::redactions::may_redact_others;
-pub(crate) use self::redactions::{precede_first_loss, reach_now, reach_under};
+pub(crate) use self::redactions::{precede_first_loss, reach_now, reaches_under};
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};
@@ -259,6 +259,11 @@ impl Rooms {
     /// runs a job in each must drop them as it goes.
     pub fn all(&self) -> Vec<RoomHandle> {
         self.registry.read().handles.values().map(RoomHandle::held).collect()
+    }
+
+    /// Whether every room passes a quick test, which must not look up any room.
+    pub fn are_all(&self, test: impl Fn(&RoomHandle) -> bool) -> bool {
+        self.registry.read().handles.values().all(test)
     }
 
     /// The room with this create event's room ID, added durably if it is new. It is whole unless it
