@@ -23,7 +23,8 @@ If one of the redaction's parents already has the user back, it may redact its o
 
 ## Members
 
-A member has no log to search, so its witnesses run the resident's judge, and its own copy of the rule is deleted. With that went the fetching of each redaction's auth events.
+A member has no log to search, so its witnesses run the resident's judge, and its own copy of the rule is deleted. At first their answer stood alone, and a reviewer saw that lying witnesses could then make anybody a moderator.
+So the member still checks a moderator's power in the levels that it cites. It fetches no other user's auth events.
 
 Asking about every redaction would have all members turn to the popular witnesses for each frame of a spam wave. So a member does not ask about a user who can only redact its own server's events.
 It also keeps the answer about a moderator until an event touches that membership, the cited events change, or a gap opens. This load was not measured.

@@ -3,6 +3,7 @@
 //! The judge is that of `rooms/redactions.rs`, which needs the history. So the witnesses are asked,
 //! unless the current power levels alone decide.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::convert::identity;
 
@@ -13,6 +14,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::wire::{MAX_JUDGED, Shown, ShownRequest};
 use roomstate_room::Reach;
 
+use super::paging::Wanted;
 use super::redactions::Reaches;
 use super::{Member, MemberError, timeline};
 use crate::rooms::Levels;
@@ -64,7 +66,22 @@ impl Member {
                 false => open.push(event),
             }
         }
-        reaches.extend(self.have_judged(at.events(), open).await?);
+        let mut judged = self.have_judged(at.events(), open).await?;
+        // The witnesses' word makes nobody a moderator whom the cited power levels do not.
+        let mut limits = HashMap::new();
+        for event @ SealedEvent { pdu, .. } in &frame.events {
+            let cited = pdu.auth_events();
+            if let Some(reach @ Reach::Anybody) = judged.get_mut(&pdu.id())
+                && frame.power_levels.is_some_and(|it| !cited.contains(&it))
+            {
+                if let Entry::Vacant(limit) = limits.entry((pdu.sender(), cited)) {
+                    let then = self.cited_levels(at, state_hash, event).await?;
+                    limit.insert(Levels { levels: then.as_ref(), ..levels }.reach(pdu.sender()));
+                }
+                *reach = limits[&(pdu.sender(), cited)];
+            }
+        }
+        reaches.extend(judged);
         if has_seen_all {
             self.note_moderators_in(frame, &reaches);
         }
@@ -95,6 +112,23 @@ impl Member {
             }
         }
         Ok(reaches)
+    }
+
+    /// Fetches the power levels among an event's `auth_events`.
+    async fn cited_levels(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        event: &SealedEvent,
+    ) -> Result<Option<Pdu>, MemberError> {
+        for link in &event.record.auth {
+            let wanted = Wanted { from: &[*link], held: &[], limit: 1, at, state_hash };
+            let cited = self.page(wanted).await?.events.pop().map(|it| it.pdu);
+            if let Some(levels) = cited.filter(|it| it.event_type() == POWER_LEVELS) {
+                return Ok(Some(levels));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the timeline has no gap, and the frame opens none. A gap may hold anybody's removal.
