@@ -1,4 +1,4 @@
-# One judge of redactions
+# One judge of redactions, and why members keep their own
 
 **The problem.** A test of a backdated redaction failed when its server was paused. A moderator had kicked the sender, and had then lost its power.
 The redaction's old parent put the kick in conflict, the resolution judged the kick without that power, and the sender was joined again.
@@ -23,13 +23,15 @@ If one of the redaction's parents already has the user back, it may redact its o
 
 ## Members
 
-A member has no log to search, so its witnesses run the resident's judge, and its own copy of the rule is deleted. At first their answer stood alone, and a reviewer saw that lying witnesses could then make anybody a moderator.
-So the member still checks a moderator's power in the levels that it cites. It fetches no other user's auth events.
+A member has no log to search. The first design (`7891487b`) deleted its own rule, and had its witnesses run the resident's judge for each moderator's redaction. A tester broke it in four ways:
 
-Asking about every redaction would have all members turn to the popular witnesses for each frame of a spam wave. So a member does not ask about a user who can only redact its own server's events.
-It also keeps the answer about a moderator until an event touches that membership, the cited events change, or a gap opens. This load was not measured.
+- Lying witnesses could make any user a moderator.
+- They could have the owner's redaction ignored.
+- A member that reached too few witnesses stood still after a moderator's redaction.
+- The resident's judge believed power levels that a banned admin had backdated, since they built on those in force. The member's own rule did not. That fault was old on residents, and is fixed too.
 
-The price: a member obeys a backdated redaction of an event of the sender's own server, if a reset has made the sender joined. That sender could erase the same event everywhere by redacting it again.
+So a member keeps its own rule, and the witnesses' word can only lessen a reach. It asks them only about moderators whose kick or ban it has seen since it started, among the last 1,024.
+It still obeys the backdated redaction after a restart, or if it gets that before the removal, as in a gap. Closing that needs a proof that a removal is absent, which no frame can carry.
 
 ## Three faults of timing
 

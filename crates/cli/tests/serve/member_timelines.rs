@@ -77,12 +77,8 @@ fn redactions_that_cite_no_power_levels_do_not_cost_a_member_a_request_each() {
     import(&scene.residents[0], &redactions);
     scene.converge();
     until_in_step(&scene, &member);
-    // This page shows that requests are counted.
-    assert_eq!(member.get(&scene.path("messages?limit=1")).status, 200);
-    let endpoints = [r#"/page",status="200""#, r#"/shown",status="200""#];
-    let requests: u64 =
-        scene.residents.iter().flat_map(|it| endpoints.map(|path| metric(it, path))).sum();
-    assert!((1..REDACTIONS as u64 / 2).contains(&requests), "{requests} requests");
+    let pages = scene.residents.iter().map(|it| metric(it, r#"/page",status="200""#)).sum::<u64>();
+    assert!((1..REDACTIONS as u64 / 2).contains(&pages), "{pages} pages");
 }
 
 #[test]

@@ -39,7 +39,8 @@ pub(super) fn judge(
         if removed.contains(&message.id()) || evades_levels && !now.lets_send(sender, event_type) {
             return Shown::No;
         }
-        match reaches.get(&message.id()).unwrap_or(&Reach::Nobody) {
+        let limit = if evades_levels { now.reach(sender) } else { Reach::Anybody };
+        match reaches.get(&message.id()).map_or(Reach::Nobody, |&it| it.min(limit)) {
             Reach::Nobody => Shown::Yes,
             Reach::OwnServer => Shown::RedactsOwn,
             Reach::Anybody => Shown::RedactsAny,

@@ -351,7 +351,6 @@ pub(super) fn leave_unfilled(
     view: &mut View,
 ) -> io::Result<()> {
     view.progress.timeline.skip();
-    member.moderators.lock().clear();
     (view.progress.has_erased, view.progress.outdates_state_files) = (true, true);
     timeline::prune(member, database, &mut view.progress.timeline, 0)
 }

@@ -163,7 +163,8 @@ pub struct Inner {
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
-    moderators: Mutex<reach::Moderators>,
+    cited: Mutex<reach::Cited>,
+    removed_users: Mutex<reach::RemovedUsers>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -472,7 +473,8 @@ impl Member {
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
-            moderators: Mutex::default(),
+            cited: Mutex::default(),
+            removed_users: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),

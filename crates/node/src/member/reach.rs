@@ -1,10 +1,8 @@
-//! How far a redaction reaches on a member, and which messages evade a removal or a mute.
-//!
-//! The judge is that of `rooms/redactions.rs`, which needs the history. So the witnesses are asked,
-//! unless the current power levels alone decide.
+//! How far a redaction reaches on a member. The rule is that of `rooms/redactions.rs`: as far as the
+//! power levels that it cites allow, unless it evades a demotion or a removal of its sender. A
+//! message that evades one is not shown.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::identity;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,17 +14,26 @@ use roomstate_room::Reach;
 
 use super::paging::Wanted;
 use super::redactions::Reaches;
-use super::{Member, MemberError, timeline};
-use crate::rooms::Levels;
+use super::{Member, MemberError};
+use crate::rooms::{Levels, restricts};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
-const MOST_MODERATORS: usize = 256;
+/// How many of the power levels that redactions have cited are kept at hand.
+const MOST_CITED: usize = 16;
+/// So many of their other `auth_events` are remembered.
+const MOST_OTHERS: usize = 1024;
+const MOST_REMOVED: usize = 1024;
 const QUESTIONS_AT_ONCE: usize = 4;
 
-/// The users whose last redaction has reached anybody, with its `auth_events`, unless an event has
-/// touched their membership since.
-/// A wave of their redactions would otherwise have all members ask the witnesses about each frame.
-pub(super) type Moderators = HashMap<String, Vec<EventId>>;
+/// The `auth_events` of redactions that were fetched last, newest first. Each fetch holds up the feed.
+#[derive(Default)]
+pub(super) struct Cited {
+    levels: VecDeque<Pdu>,
+    others: VecDeque<EventId>,
+}
+
+/// The users of the last kicks and bans that frames have shown, newest first.
+pub(super) type RemovedUsers = VecDeque<String>;
 
 impl Member {
     /// The reach of each redaction that a frame shows, under the state after the heads `at`.
@@ -34,57 +41,50 @@ impl Member {
         &self,
         at: &At,
         state_hash: Hash,
-        frame: &mut Frame,
+        frame: &Frame,
         age: Age,
     ) -> Result<Reaches, MemberError> {
         if let Some(it) = frame.events.iter().find(|it| Some(it.pdu.id()) == frame.power_levels) {
             self.remember_entry(it.pdu.clone());
         }
-        self.forget_moderators_in(frame);
-        let is_redaction = |it: &SealedEvent| it.is_shown && it.pdu.redacts().is_some();
-        if !frame.events.iter().any(is_redaction) {
-            return Ok(Reaches::new());
+        for event in frame.events.iter().filter(|it| it.is_shown && restricts(&it.pdu)) {
+            if let Some(user) = event.pdu.state_key().filter(|it| !it.is_empty()) {
+                let removed = &mut self.removed_users.lock();
+                removed.truncate(MOST_REMOVED - 1);
+                removed.push_front(user.into());
+            }
         }
-        let current = self.power_levels_of(at, state_hash, frame).await?;
-        let levels = Levels { levels: current.as_ref(), create: &self.create };
+        let redactions = frame.events.iter().filter(|it| it.is_shown && it.pdu.redacts().is_some());
+        let (redactions, mut reaches) = (Vec::from_iter(redactions), Reaches::new());
+        if redactions.is_empty() {
+            return Ok(reaches);
+        }
+        let (levels, mut demoted) =
+            (self.power_levels_of(at, state_hash, frame).await?, Vec::new());
+        for &redaction in &redactions {
+            let (id, sender) = (redaction.pdu.id(), redaction.pdu.sender());
+            let cited =
+                self.cited_levels((at, state_hash), frame, redaction, levels.as_ref()).await?;
+            let [then, now] = [&cited, &levels]
+                .map(|it| Levels { levels: it.as_ref(), create: &self.create }.reach(sender));
+            reaches.insert(id, then.min(now));
+            demoted.extend((now < then).then_some((id, then)));
+        }
         // What is new to heads that had these power levels already is no ancestor of them.
         let had_levels = self.view.borrow().progress.power_levels == frame.power_levels;
-        let may_precede_levels = age == Age::Old || age == Age::New && !had_levels;
-        let has_seen_all = age != Age::Old && self.has_all_below(frame).await?;
-        let (mut reaches, mut open) = (Reaches::new(), Vec::new());
-        for event in frame.events.iter_mut().filter(|it| is_redaction(it)) {
-            let (sender, cited) = (event.pdu.sender(), event.pdu.auth_events());
-            let reach = levels.reach(sender);
-            let is_settled = match reach {
-                Reach::Anybody => {
-                    has_seen_all && self.moderators.lock().get(sender).is_some_and(|it| it == cited)
-                }
-                _ => !may_precede_levels || frame.power_levels.is_none_or(|it| cited.contains(&it)),
-            };
-            match is_settled {
-                true => _ = reaches.insert(event.pdu.id(), reach),
-                false => open.push(event),
-            }
+        if age == Age::Old || age == Age::New && !had_levels {
+            let ids = Vec::from_iter(demoted.iter().map(|(id, _)| *id));
+            let earlier = self.before_first_loss(&ids, frame.power_levels).await?;
+            reaches.extend(demoted.into_iter().filter(|(id, _)| earlier.contains(id)));
         }
-        let mut judged = self.have_judged(at.events(), open).await?;
-        // The witnesses' word makes nobody a moderator whom the cited power levels do not.
-        let mut limits = HashMap::new();
-        for event @ SealedEvent { pdu, .. } in &frame.events {
-            let cited = pdu.auth_events();
-            if let Some(reach @ Reach::Anybody) = judged.get_mut(&pdu.id())
-                && frame.power_levels.is_some_and(|it| !cited.contains(&it))
-            {
-                if let Entry::Vacant(limit) = limits.entry((pdu.sender(), cited)) {
-                    let then = self.cited_levels(at, state_hash, event).await?;
-                    limit.insert(Levels { levels: then.as_ref(), ..levels }.reach(pdu.sender()));
-                }
-                *reach = limits[&(pdu.sender(), cited)];
-            }
-        }
-        reaches.extend(judged);
-        if has_seen_all {
-            self.note_moderators_in(frame, &reaches);
-        }
+        // Only the history shows whether a removed moderator is back by a state reset.
+        let is_doubtful = |it: &&SealedEvent| {
+            reaches[&it.pdu.id()] == Reach::Anybody
+                && self.removed_users.lock().iter().any(|user| user == it.pdu.sender())
+        };
+        let mut doubtful = Vec::from_iter(redactions.into_iter().filter(is_doubtful).cloned());
+        doubtful.iter().for_each(|it| _ = reaches.remove(&it.pdu.id()));
+        reaches.extend(self.have_judged(at.events(), doubtful.iter_mut().collect()).await?);
         Ok(reaches)
     }
 
@@ -114,53 +114,6 @@ impl Member {
         Ok(reaches)
     }
 
-    /// Fetches the power levels among an event's `auth_events`.
-    async fn cited_levels(
-        &self,
-        at: &At,
-        state_hash: Hash,
-        event: &SealedEvent,
-    ) -> Result<Option<Pdu>, MemberError> {
-        for link in &event.record.auth {
-            let wanted = Wanted { from: &[*link], held: &[], limit: 1, at, state_hash };
-            let cited = self.page(wanted).await?.events.pop().map(|it| it.pdu);
-            if let Some(levels) = cited.filter(|it| it.event_type() == POWER_LEVELS) {
-                return Ok(Some(levels));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Whether the timeline has no gap, and the frame opens none. A gap may hold anybody's removal.
-    async fn has_all_below(&self, frame: &Frame) -> Result<bool, MemberError> {
-        let own = HashSet::<EventId>::from_iter(frame.events.iter().map(|it| it.pdu.id()));
-        let cited = frame.events.iter().flat_map(|it| &it.record.prev);
-        let others = Vec::from_iter(cited.filter(|it| !own.contains(&it.id)).copied());
-        self.read(move |member, database, view| {
-            let has_gap = view.progress.gaps.iter().any(Option::is_some);
-            Ok(!has_gap && timeline::unknown_among(member, database, others)?.is_empty())
-        })
-        .await
-    }
-
-    fn note_moderators_in(&self, frame: &Frame, reaches: &Reaches) {
-        for SealedEvent { pdu, .. } in &frame.events {
-            let cited = &mut self.moderators.lock();
-            if reaches.get(&pdu.id()) == Some(&Reach::Anybody) {
-                if cited.len() >= MOST_MODERATORS {
-                    cited.clear();
-                }
-                cited.insert(pdu.sender().into(), pdu.auth_events().into());
-            }
-        }
-        self.forget_moderators_in(frame);
-    }
-
-    fn forget_moderators_in(&self, frame: &Frame) {
-        let cited = &mut self.moderators.lock();
-        frame.events.iter().filter_map(|it| it.pdu.state_key()).for_each(|it| _ = cited.remove(it));
-    }
-
     /// A page hides what banned users have sent, also before the ban, and shows what kicked or muted
     /// users have backdated. And any frame shows what a later ban descends from. Of all those, this
     /// leaves just the ones shown that precede the first ban, kick or mute.
@@ -177,6 +130,7 @@ impl Member {
         for (id, entry) in page.of_former_members.iter().copied().chain(muted) {
             by_entry.entry(entry).or_default().push(id);
         }
+        // What a user has said stays when a state reset removes that user, but it erases nothing.
         let without_entry = by_entry.remove(&None).unwrap_or_default();
         let ask = |(entry, mut ids): (Option<EventId>, Vec<EventId>)| async move {
             let earlier = self.before_first_loss(&ids, entry).await?;
@@ -185,8 +139,11 @@ impl Member {
         };
         let backdated =
             stream::iter(by_entry).map(ask).buffered(QUESTIONS_AT_ONCE).try_concat().await?;
-        page.events.iter_mut().for_each(|it| it.is_shown &= !backdated.contains(&it.pdu.id()));
-        // Only the history tells a user whom a state reset has removed from one whose join has lost.
+        for SealedEvent { pdu, is_shown, .. } in &mut page.events {
+            *is_shown &= !backdated.contains(&pdu.id())
+                && (pdu.redacts().is_none() || !without_entry.contains(&pdu.id()));
+        }
+        // Only the history tells such a user from one whose join has lost to a join rule.
         let open =
             page.events.iter_mut().filter(|it| it.is_shown && without_entry.contains(&it.pdu.id()));
         self.have_judged(at.events(), open.collect()).await.map(drop)
@@ -225,5 +182,39 @@ impl Member {
             return Ok(known);
         }
         Ok(self.fetch_entries(at, state_hash, &[(POWER_LEVELS.into(), String::new())]).await?.pop())
+    }
+
+    /// The power levels among a redaction's `auth_events`. Mostly they are the `current` ones.
+    async fn cited_levels(
+        &self,
+        (at, state_hash): (&At, Hash),
+        frame: &Frame,
+        SealedEvent { pdu, record, .. }: &SealedEvent,
+        current: Option<&Pdu>,
+    ) -> Result<Option<Pdu>, MemberError> {
+        let is_cited = |levels: &&Pdu| pdu.auth_events().contains(&levels.id());
+        let at_hand = current.into_iter().chain(&self.cited.lock().levels).find(is_cited).cloned();
+        if at_hand.is_some() {
+            return Ok(at_hand);
+        }
+        for link in &record.auth {
+            let mut events = frame.events.iter().map(|it| &it.pdu).chain([&self.create]);
+            if events.any(|it| it.id() == link.id && it.event_type() != POWER_LEVELS)
+                || self.cited.lock().others.contains(&link.id)
+            {
+                continue;
+            }
+            let wanted = Wanted { from: &[*link], held: &[], limit: 1, at, state_hash };
+            let event = self.page(wanted).await?.events.pop().map(|event| event.pdu);
+            let Cited { levels, others } = &mut *self.cited.lock();
+            if let Some(event) = event.filter(|it| it.event_type() == POWER_LEVELS) {
+                levels.truncate(MOST_CITED - 1);
+                levels.push_front(event.clone());
+                return Ok(Some(event));
+            }
+            others.truncate(MOST_OTHERS - 1);
+            others.push_front(link.id);
+        }
+        Ok(None)
     }
 }

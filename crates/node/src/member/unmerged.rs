@@ -98,8 +98,7 @@ impl Member {
         // Witnesses sign the seal of any event, also of one from before our join.
         let joined_ms = self.view.borrow().progress.joined_ms;
         frame.events.retain(|event| event.pdu.origin_server_ts() >= joined_ms);
-        let reaches = self.reaches_in(&at, state_hash, &mut frame, Age::Unmerged).await?;
-        frame.events.retain(|event| event.is_shown);
+        let reaches = self.reaches_in(&at, state_hash, &frame, Age::Unmerged).await?;
         let append = move |member: &Inner, database: &mut Database, view: &mut View| {
             // Another feed may have brought a ban since.
             if view.progress.at() != at || view.progress.ending.is_some() {

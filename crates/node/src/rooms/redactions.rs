@@ -208,13 +208,20 @@ fn reach_of(
         in_force.extend(room.present().kicks_passed_over(membership)?);
     }
     let mut reach = cited_reach(room, position, sender)?;
-    for newest in in_force {
+    for &newest in &in_force {
         let Some(key) = room.key_at(newest).filter(|it| keys.contains(it)) else { continue };
         let replaced = |&event: &Position| room.cited_at(event, key);
         let mut earlier = std::iter::successors(Some(newest), replaced);
         let Some(then) = earlier.find(|&it| !order.is_after(it, position)) else { continue };
-        let built_on = std::iter::successors(replaced(&position), replaced);
-        if built_on.take_while(|&it| it >= then).any(|it| it == then) {
+        let builds_on = |newer: Position, older: Position| {
+            std::iter::successors(Some(newer), replaced).find(|&it| it <= older) == Some(older)
+        };
+        // A former admin can backdate power levels that build on those in force, and that lose.
+        let has_won = |cited| {
+            key.0 == MEMBER
+                || in_force.iter().any(|&it| room.key_at(it) == Some(key) && builds_on(it, cited))
+        };
+        if replaced(&position).is_some_and(|it| it == then || builds_on(it, then) && has_won(it)) {
             continue;
         }
         let then = room.event_at(then)?;
@@ -301,7 +308,7 @@ mod tests {
 
     use super::*;
     use crate::Priority;
-    use crate::rooms::test_room::{ADMIN, append, draft, membership, open, opening};
+    use crate::rooms::test_room::{ADMIN, append, ban, draft, membership, open, opening};
 
     const MODERATOR: &str = "@moderator:b.example";
 
@@ -371,6 +378,31 @@ mod tests {
         check(Reach::Nobody, |_, it| vec![it.before_removal]).await;
         check(Reach::Nobody, |_, it| vec![it.before_removal, it.demotion]).await;
         check(Reach::Nobody, |room, it| vec![join_again(room, it, it.before_removal)]).await;
+    }
+
+    #[tokio::test]
+    async fn power_levels_that_a_banned_admin_has_backdated_make_nobody_a_moderator() {
+        const USER: &str = "@user:c.example";
+        let (_folder, room, key) = open(&[]);
+        let job = move |room: &mut LiveRoom| {
+            let levels = |sender, level| {
+                let users = format!(r#"{{"users":{{"{MODERATOR}":100,"{USER}":{level}}}}}"#);
+                draft(sender, POWER_LEVELS, Some(""), &users)
+            };
+            let joins = [MODERATOR, USER].map(|it| membership(it, "join"));
+            let events = opening().into_iter().chain(joins).chain([levels(ADMIN, 0)]);
+            let fork = events.map(|it| append(room, &key, it)).last().unwrap();
+            append(room, &key, ban(MODERATOR));
+            let lost =
+                append(room, &key, Template { prev_events: vec![fork], ..levels(MODERATOR, 50) });
+            let redaction =
+                draft(USER, "m.room.redaction", None, &format!(r#"{{"redacts":"{fork}"}}"#));
+            append(room, &key, Template { prev_events: vec![lost], ..redaction });
+            judge_new(room)?;
+            let redaction = room.end().back(1);
+            Ok(room.reach_at(redaction)?)
+        };
+        assert_eq!(room.run(Priority::Live, job).await.unwrap(), Some(Reach::OwnServer));
     }
 
     #[tokio::test]
