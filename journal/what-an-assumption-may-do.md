@@ -14,8 +14,8 @@ wrong and can be taken back.
 
 1. **A source's word gives states, and never events.** An unchecked copy is an entry or an auth event, and nothing more.
 2. **Nothing is destroyed on an assumption.** Such a redaction hides its target.
-3. **A withdrawal lets no removed server back in.** At first that covered reading alone, and a tester had such a server join and redact. A join rule
-   or history visibility from beyond the gap is still lost until the gap is crossed again.
+3. **A withdrawal gives nobody a right that the assumed state had denied it.** At first that covered a removed server's reading alone. A tester had such a server join and redact,
+   and then had strangers enter a room that was closed beyond the gap. So the assumed join rule, history visibility and ACL go on restricting too, until one of our users sets another.
 4. **What we have and the source lacks is kept.** The source is asked, where the events cannot tell.
 
 ## Options that lost

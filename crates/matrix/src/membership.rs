@@ -9,7 +9,7 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
-use roomstate_node::rooms::{require_not_left_behind, require_not_stuck};
+use roomstate_node::rooms::run_unless_stuck;
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::StateId;
 use ruma::RoomVersionId;
@@ -67,9 +67,10 @@ async fn make(
     asker: Signed,
     draft: Draft,
 ) -> Result<Json<Template>, MatrixError> {
+    require_user_of(&asker.origin, &draft.sender)?;
     let sender = asker.sender();
     let make = move |room: &mut LiveRoom| template(room, &asker.origin, draft);
-    let event = unhashed(&room.run_as(sender, Priority::Live, make).await?)?;
+    let event = unhashed(&run_unless_stuck(room, (sender, Priority::Live), make).await?)?;
     Ok(Json(Template { room_version: room.version(), event }))
 }
 
@@ -120,9 +121,6 @@ pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: &str) -> Result<Pdu
 
 /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
 fn template(room: &mut LiveRoom, origin: &ServerName, draft: Draft) -> Result<Pdu, JobError> {
-    require_user_of(origin, &draft.sender)?;
-    require_not_left_behind(room)?;
-    require_not_stuck(room)?;
     room.present().check_acl(origin)?;
     room.present().draft(draft)
 }

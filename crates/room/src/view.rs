@@ -96,7 +96,8 @@ impl<L: Log> RoomView for Room<L> {
     }
 
     fn copy_of(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
-        self.event(id)
+        let may_be_forged = self.is_unverified_message(id)?;
+        Ok(self.event(id)?.map(|it| if may_be_forged { it.redacted() } else { it }))
     }
 
     fn is_redacted(&mut self, event: &Pdu) -> Result<bool, RoomError> {

@@ -2,13 +2,16 @@
 
 use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::escape;
+use roomstate_node::sync::chunk::unpack;
 use roomstate_testkit::line::{Flaw, PAGE};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::abusing::{export, leave_waiting, send};
 use crate::attacker::Attacker;
 use crate::harness::{BINARY, Node, eventually, room_path};
 use crate::source::{Source, create, naming, node_and_source, say, timeline};
+
+const VISIBILITY: &str = "m.room.history_visibility";
 
 #[test]
 fn timeline_sends_and_templates_go_on_across_every_flaw_and_a_crash() {
@@ -216,6 +219,66 @@ fn a_source_s_extremity_that_is_forged_in_our_user_s_name_counts_for_nothing() {
         assert_eq!(export(&node, room_id).pop().map(|it| it.id()), Some(said.id()));
         let path = format!("/_matrix/federation/v1/event/{}", forged.id());
         assert_eq!(source.server.get(&node, &path), Err("404 M_NOT_FOUND".into()));
+        assert_eq!(node.get(&room_path(room_id, &format!("events/{}", forged.id()))).status, 404);
+        let graph = node.get(&room_path(room_id, "graph")).json.to_string();
+        assert!(graph.contains(&forged.id().to_string()) && !graph.contains(r#""forged""#));
+        let packed = |event: &Pdu| {
+            let request = source.server.client.post(&node.name, room_path(room_id, "packed"));
+            let chunk = source.server.fetch(request.bytes(event.id().as_bytes().to_vec())).unwrap();
+            unpack(&chunk, event.version(), &event.room_id().into()).map_or(0, |it| it.len())
+        };
+        assert_eq!([packed(&said), packed(&forged)], [1, 0]);
+    }
+}
+
+#[test]
+fn a_withdrawal_keeps_strangers_out_until_our_user_opens_the_room_again() {
+    let settings = [
+        ("m.room.join_rules", "join_rule", json!("public"), json!("invite")),
+        (VISIBILITY, "history_visibility", json!("world_readable"), json!("joined")),
+    ];
+    for (event_type, field, open, closed) in settings {
+        let (mut node, source) = node_and_source(true);
+        let (room_id, stranger) = (&source.room_id, Attacker::new(&source.room_id));
+        let content = |value: &Value| json!({field: value});
+        let add =
+            |value| source.holder().line.add(source.key(), event_type, Some(""), content(value));
+        let opening = add(&open);
+        node.save(std::slice::from_ref(&opening));
+        let join = stranger.make_join(&node);
+        let gets_in = |node: &Node| match event_type {
+            VISIBILITY => {
+                let path = format!("/_matrix/federation/v1/event/{}", opening.id());
+                stranger.server.get(node, &path).is_ok()
+            }
+            _ => {
+                stranger.server.make_join(node, room_id, &stranger.user()).is_ok()
+                    || stranger.server.send_join(node, &join, true).is_ok()
+            }
+        };
+        eventually(|| gets_in(&node));
+        source.make(Flaw::Purged);
+        add(&closed);
+        source.make(Flaw::Purged);
+        let last = source.say_to(&node);
+        eventually(|| node.state_at(&last).json["status"] == "assumed");
+        eventually(|| {
+            let template = source.server.make_join(&node, room_id, last.sender());
+            template.is_ok_and(|it| it.prev_events().contains(&last.id()))
+        });
+
+        source.holder().refused = "state_ids";
+        let path = room_path(room_id, &format!("assumptions/state/{}", last.id()));
+        assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
+        eventually(|| node.state_at(&last).json["status"] == "not_yet_resolvable");
+        assert!(!gets_in(&node), "{event_type}");
+        node.kill();
+        node.start();
+        say(&node, room_id);
+        assert!(!gets_in(&node), "{event_type}");
+        let again = json!({"sender": node.user("ada"), "type": event_type, "state_key": "", "content": content(&open)});
+        assert_eq!(node.in_room(room_id, "send", again).status, 200);
+        eventually(|| gets_in(&node));
     }
 }
 

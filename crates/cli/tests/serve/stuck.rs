@@ -1,7 +1,12 @@
 //! A stuck resident offers no join, and the server that wants one may have what it lacks.
 
-use roomstate_event::EventId;
+use std::time::{Duration, Instant};
+
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_federation::now_ms;
 use roomstate_node::sync::chunk::unpack;
+use roomstate_protocol::Timers;
+use roomstate_testkit::line::{Flaw, Line};
 use serde_json::json;
 
 use crate::abusing::Member;
@@ -9,6 +14,54 @@ use crate::catching_up::{wipe, with_key_outside};
 use crate::converging::is_stuck;
 use crate::harness::{Node, eventually, room_path};
 use crate::replicating::{create, has, join, say};
+use crate::source::Source;
+
+#[test]
+fn a_resident_offers_no_old_parents_once_its_matrix_contact_has_sent_an_event_beyond_a_gap() {
+    let (node, source) = beside_a_matrix_contact();
+    source.make(Flaw::Purged);
+    source.say_to(&node);
+    assert_eq!(parents_offered(&node, &source), Err("503 M_UNKNOWN".into()));
+}
+
+#[test]
+fn a_restarted_resident_asks_its_matrix_contact_before_it_offers_parents() {
+    let (mut node, source) = beside_a_matrix_contact();
+    node.kill();
+    let missed = source.say();
+    source.holder().page_time = Duration::from_secs(1);
+    let began = Instant::now();
+    node.start();
+    let mut parents = Err(String::new());
+    eventually(|| {
+        parents = parents_offered(&node, &source);
+        parents.is_ok()
+    });
+    let may_have_given_up = began.elapsed() >= Timers::DEFAULT.sync.posted_patience;
+    assert!(parents == Ok(vec![missed.id()]) || may_have_given_up, "{parents:?}");
+
+    eventually(|| node.state_at(&missed).status == 200);
+    node.kill();
+    source.holder().refused = "make_leave";
+    node.start();
+    eventually(|| parents_offered(&node, &source) == Ok(vec![missed.id()]));
+}
+
+fn beside_a_matrix_contact() -> (Node, Source) {
+    let (node, mut source) = (Node::new().started(), Source::new());
+    source.holder().line = Line::found(RoomVersion::V12, source.key(), now_ms() - 1000);
+    source.room_id = source.last().room_id().into();
+    let request =
+        json!({"user": node.user("ada"), "via": [source.server.name], "until": "resident"});
+    assert_eq!(node.in_room(&source.room_id, "join", request).status, 200);
+    eventually(|| node.get(&room_path(&source.room_id, "state")).json["caught_up"] == true);
+    (node, source)
+}
+
+fn parents_offered(node: &Node, source: &Source) -> Result<Vec<EventId>, String> {
+    let user = format!("@new:{}", source.server.name);
+    source.server.make_join(node, &source.room_id, &user).map(|it| it.prev_events().to_vec())
+}
 
 #[test]
 fn an_emptied_server_joins_again_although_it_alone_has_what_its_contact_is_stuck_for() {

@@ -19,6 +19,8 @@ struct Entry {
     read_at: Option<usize>,
     /// Whether too few of the witnesses that held the room have answered since the start.
     awaits_witnesses: bool,
+    /// Whether the chosen servers that speak only Matrix have had their time to answer since the start.
+    has_asked_followers: bool,
 }
 
 impl Hearings {
@@ -69,6 +71,14 @@ impl Hearings {
 
     pub(crate) fn set_awaits_witnesses(&self, room_id: &RoomId, awaits: bool) {
         self.entry(room_id, |it| it.awaits_witnesses = awaits);
+    }
+
+    pub(super) fn has_asked_followers(&self, room_id: &RoomId) -> bool {
+        self.entry(room_id, |it| it.has_asked_followers)
+    }
+
+    pub(crate) fn note_followers_asked(&self, room_id: &RoomId) {
+        self.entry(room_id, |it| it.has_asked_followers = true);
     }
 
     fn entry<T>(&self, room_id: &RoomId, work: impl FnOnce(&mut Entry) -> T) -> T {

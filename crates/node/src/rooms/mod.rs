@@ -84,7 +84,8 @@ pub use self::own_place::{remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
-pub use self::stuck::{is_stuck, require_not_stuck};
+pub(crate) use self::stuck::Lacked;
+pub use self::stuck::{is_stuck, require_not_stuck, run_unless_stuck};
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 

@@ -13,28 +13,25 @@ use roomstate_protocol::Time;
 use roomstate_protocol::hearing::{Hearing, MAX_ASKED, Reply};
 use roomstate_protocol::sync::Input;
 use roomstate_protocol::sync::wire::Heard;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
 use crate::errors::MAY_HAVE_LOST;
-use crate::rooms::{Context, MAX_NAMED, whom_to_ask};
+use crate::rooms::{Context, Lacked, MAX_NAMED, whom_to_ask};
 use crate::{JobError, LiveRoom, Priority};
 
 /// How many residents, and how many followers, are drawn as worth asking.
 const DRAWN: usize = 4;
-
-/// By follower that the operator chose, the events on which it built and that the room lacked at the
-/// last look.
-#[derive(Default)]
-struct Lacked(BTreeMap<ServerName, Vec<EventId>>);
 
 /// Whom to ask now.
 #[derive(Default)]
 struct Questions {
     residents: Vec<ServerName>,
     followers: Vec<ServerName>,
+    /// Those of the followers that the operator chose.
+    chosen: Vec<ServerName>,
     /// A joined user of ours, without which a follower tells us nothing.
     user: Option<String>,
 }
@@ -53,7 +50,14 @@ pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
                 asking.entry(name).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(ask)));
             }
         }
-        sleep(Hearing::pace(&TIMERS)).await;
+        let next_look = Instant::now() + Hearing::pace(&TIMERS);
+        for name in questions.chosen {
+            if let Some(task) = asking.get_mut(&name) {
+                let _ = timeout_at(next_look, task).await;
+            }
+        }
+        syncing.context().hearings.note_followers_asked(sync.room.room_id());
+        sleep_until(next_look).await;
     }
 }
 
@@ -103,7 +107,8 @@ fn choose(
     let names = whom_to_ask(room, &Vec::from_iter(known))?.into_iter();
     let (followers, residents) = names.partition::<Vec<_>, _>(|it| all_followers.contains(it));
     let user = if followers.is_empty() { None } else { joined_user(room)? };
-    Ok(Questions { residents, followers, user })
+    let chosen = followers.iter().filter(|it| room.choice_of(it).is_chosen()).cloned().collect();
+    Ok(Questions { residents, followers, chosen, user })
 }
 
 /// A follower has built on events that we cannot take, if the same ones still wait at the next look.

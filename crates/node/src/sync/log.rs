@@ -153,6 +153,9 @@ impl<'a> Reader<'a> {
         let sees_messages = self.room.present().sees_all_messages(self.name)?;
         let (mut events, mut plain) = (Vec::new(), Vec::<Position>::new());
         for id in ids {
+            if !self.is_replica && self.room.is_unverified_message(id)? {
+                continue;
+            }
             let room = &*self.room;
             let next = plain.last().map(|last| Position::new(last.index() + 1));
             let next = next.filter(|&it| it < room.end() && room.id_at(it) == *id);

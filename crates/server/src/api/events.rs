@@ -266,6 +266,7 @@ pub(super) async fn one(
         return Ok((kind, super::member::event(&member, id).await?));
     }
     let job = move |room: &mut LiveRoom| match room.event(&id)? {
+        Some(_) if room.is_unverified_message(&id)? => Err(room.unknown_event()),
         Some(event) if !event.is_whole() => Ok(event),
         Some(event) => room.require_redactions().map(|()| event),
         None => Err(room.unknown_event()),

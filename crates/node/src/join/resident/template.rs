@@ -15,8 +15,7 @@ use super::membership::{Change, require_user_of};
 use crate::directory::Directory;
 use crate::restricted;
 use crate::rooms::{
-    Published, freshness_of, idle, kept_statements, note_template, require_not_left_behind,
-    require_not_stuck,
+    Published, freshness_of, idle, kept_statements, note_template, run_unless_stuck,
 };
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
@@ -60,8 +59,6 @@ pub async fn offer_template(
     let published = room.read_published(Some(&sender), read)?;
     let (handle, client) = (room.clone(), witnesses.clone());
     let make = move |room: &mut LiveRoom| {
-        require_not_left_behind(room)?;
-        require_not_stuck(room)?;
         let made = match on_signed_parents(room, &query, &draft) {
             Some(made) => made,
             None => (room.present().template(joiner, draft)?, Vec::new()),
@@ -75,7 +72,7 @@ pub async fn offer_template(
     };
     let made = match published {
         Some(made) => Ok(made),
-        None => room.run_as(sender, Priority::Join, make).await,
+        None => run_unless_stuck(room, (sender, Priority::Join), make).await,
     };
     let ((template, statements), (events, entries)) = match made {
         Ok(made) => made,

@@ -86,6 +86,11 @@ impl Untaken {
         gaps.filter(|(_, ids)| !ids.is_empty())
     }
 
+    /// Whether the operator has told us to go on without what a server has built on.
+    pub fn is_dismissed(&self, server: &ServerName) -> bool {
+        self.dismissed.0.contains(server)
+    }
+
     fn dismiss(&mut self, room: &mut Room<Database>) -> io::Result<()> {
         for server in std::mem::take(&mut self.gaps).into_keys() {
             room.log_mut().delete(GAPS_TABLE, server.as_bytes())?;

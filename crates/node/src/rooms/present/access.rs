@@ -16,7 +16,8 @@ use super::{Present, View, acl, held};
 use crate::{JobError, Standing};
 
 pub(super) const MEMBER: &str = "m.room.member";
-const VISIBILITY: &str = "m.room.history_visibility";
+pub(super) const JOIN_RULES: &str = "m.room.join_rules";
+pub(super) const VISIBILITY: &str = "m.room.history_visibility";
 const INVITED: &str = "invited";
 const WORLD_READABLE: &str = "world_readable";
 /// How many unmerged memberships one event may rest on.
@@ -97,8 +98,8 @@ impl Present<'_> {
         supplied: &[Pdu],
     ) -> Result<(), JobError> {
         self.check_acl(server)?;
-        if self.is_still_shut_out(server)? {
-            return Err(JobError::forbidden("your server has been removed from this room"));
+        if self.is_kept_out(server)? {
+            return Err(JobError::forbidden("your server is shut out of this room"));
         }
         let leave = self.unmerged_leave_of(event.state_key().unwrap_or_default())?;
         let rests_on = self.entries_needed(event, supplied, Vec::from_iter(leave))?;
@@ -192,12 +193,19 @@ impl Present<'_> {
     }
 
     /// The event of this type with an empty state key: that of the chosen parents' state, and then
-    /// the restriction that has taken its place, if one has. A right needs both.
+    /// the restriction that has taken its place, if one has, and a [withdrawn](super::withdrawn) one.
+    /// A right needs all of them.
     pub fn settings(&mut self, event_type: &str) -> Result<Vec<Pdu>, JobError> {
+        let withdrawn = self.withdrawn_setting(event_type)?.map(Ok);
         let (view, room) = self.view()?;
         let merged = room.get(view.state, event_type, "").and_then(|id| room.position(&id));
         let unmerged = merged.and_then(|it| room.restricted_by(&view.restrictions, it));
-        merged.into_iter().chain(unmerged).map(|it| Ok(room.event_at(it)?)).collect()
+        merged
+            .into_iter()
+            .chain(unmerged)
+            .map(|it| Ok(room.event_at(it)?))
+            .chain(withdrawn)
+            .collect()
     }
 
     /// The restrictions that the chosen parents lack, and that no other has replaced.
@@ -220,7 +228,7 @@ impl Present<'_> {
 
     /// Whether anyone may join.
     pub fn is_public(&mut self) -> Result<bool, JobError> {
-        let rules = self.settings("m.room.join_rules")?;
+        let rules = self.settings(JOIN_RULES)?;
         Ok(!rules.is_empty() && rules.iter().all(is_public))
     }
 
@@ -312,14 +320,23 @@ impl Present<'_> {
         }
         let denying_acl = self.denying_acl(server)?;
         let access = match denying_acl {
-            _ if self.is_still_shut_out(server)? => Access::None,
+            _ if self.is_kept_out(server)? => Access::None,
             None if self.is_in_room(server)? => Access::Whole,
-            None if visibility(self.room, state)? == WORLD_READABLE => Access::WorldReadable,
+            None if self.is_world_readable(state)? => Access::WorldReadable,
             None if self.is_our_mirror(server)? => Access::Whole,
             _ => self.access_after_removal(server, denying_acl)?,
         };
         self.view()?.0.last_access = Some((server.to_owned(), events, access.clone()));
         Ok(access)
+    }
+
+    fn is_world_readable(&mut self, state: StateId) -> Result<bool, JobError> {
+        Ok(visibility(self.room, state)? == WORLD_READABLE
+            && self.withdrawn_visibility()?.is_none_or(|it| it == WORLD_READABLE))
+    }
+
+    fn withdrawn_visibility(&mut self) -> Result<Option<String>, JobError> {
+        Ok(self.withdrawn_setting(VISIBILITY)?.map(|it| visibility_in(Some(it))))
     }
 
     /// Whether our operator has joined through this server, although it has never had a user in the
@@ -388,10 +405,7 @@ impl Present<'_> {
         let Some(event) = self.room.event(id)? else { return Ok(None) };
         let is_needed = event.state_key().is_some() || event.needs_whole();
         // An unchecked copy counts only as state. A replica needs it to cross the same gap.
-        if let Some(position) = self.room.position(id).filter(|_| !is_needed)
-            && !self.context.settings.is_replica(server)
-            && self.room.is_unverified_at(position)?
-        {
+        if !self.context.settings.is_replica(server) && self.room.is_unverified_message(id)? {
             return Ok(None);
         }
         let is_sticky = event.is_sticky_at(now_ms()) && self.is_in_room(server)?;
@@ -464,7 +478,7 @@ impl Present<'_> {
             visibility.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
         }
         visibility.searched = self.room.end();
-        Ok(visibility.ever_hidden)
+        Ok(visibility.ever_hidden || self.withdrawn_visibility()?.is_some_and(|it| hides(&it)))
     }
 }
 

@@ -105,6 +105,7 @@ impl Present<'_> {
     pub fn draft_on(&mut self, parents: Vec<EventId>, draft: Draft) -> Result<Pdu, JobError> {
         let (event, state) = self.build(parents, draft)?;
         self.room.check_against(state, &event).map_err(JobError::forbidden)?;
+        self.check_withdrawn_join_rule(&event)?;
         self.check(&event).map(|()| event)
     }
 
@@ -127,7 +128,7 @@ impl Present<'_> {
         let (event, state) = self.build(self.ids(&merge), draft)?;
         let restrictions = self.room.replay(state, &unmerged, |event| merged.contains(event));
         self.room.check_twice(state, &restrictions, &[], &event).map_err(JobError::forbidden)?;
-        Ok(event)
+        self.check_withdrawn_join_rule(&event).map(|()| event)
     }
 
     /// The event, and the state before it.

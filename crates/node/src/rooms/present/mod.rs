@@ -88,7 +88,7 @@ pub(super) struct PresentMemory {
     memberships: leaves::Memberships,
     readers: removal::Readers,
     revived_joins: revived_joins::RevivedJoins,
-    withdrawn: withdrawn::WithdrawnRemovals,
+    withdrawn: withdrawn::Withdrawn,
 }
 
 /// The two states that permissions rest on: that of the chosen parents, and the replayed one.
@@ -157,7 +157,7 @@ impl PresentMemory {
             late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),
             revived_joins: revived_joins::RevivedJoins::default(),
-            withdrawn: withdrawn::WithdrawnRemovals::load(room),
+            withdrawn: withdrawn::Withdrawn::load(room),
         }
     }
 }

@@ -1,31 +1,40 @@
-//! A withdrawal lets no removed server read, join or redact again.
+//! A withdrawal gives nobody a right that the assumed state had denied it.
 //!
-//! While a gap is open again, the room has the state from before that gap. A server that had been removed
-//! beyond it stays shut out until that removal has been judged anew, a new assumption gives a present,
-//! or one of our users invites one of its users.
+//! While a gap is open again, the room has the state from before that gap. A removal, join rule, history
+//! visibility or ACL from beyond it still restricts, until it has been judged anew, a new assumption gives
+//! a present, or one of our users overrules it: by an invite, or by a new event of that type.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use roomstate_event::{EventId, server_of};
+use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_federation::now_ms;
-use roomstate_room::{Membership, Position, Room};
+use roomstate_room::{Membership, Position, Room, SERVER_ACL};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
-use super::{Present, TABLE, read, write};
+use super::access::{JOIN_RULES, MEMBER, VISIBILITY, is_public};
+use super::{Present, TABLE, acl, read, write};
 use crate::JobError;
+use crate::rooms::is_join;
 
 const KEY: &str = "withdrawn removals";
 const MAX_REMOVALS_PER_SERVER: usize = 8;
 
-/// The servers that assumed events had removed, when the assumptions were last withdrawn.
+/// What assumed events had denied, when the assumptions were last withdrawn.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct WithdrawnRemovals {
+pub(super) struct Withdrawn {
     withdrawn_at_ms: i64,
+    /// The events that had removed each server.
     by_server: BTreeMap<String, Vec<EventId>>,
+    /// The JSON of the assumed join rule, history visibility and ACL, by type.
+    #[serde(default)]
+    settings: BTreeMap<String, String>,
+    /// The servers that were in the room or invited, if it was closed.
+    #[serde(default)]
+    admitted: BTreeSet<String>,
 }
 
-impl WithdrawnRemovals {
+impl Withdrawn {
     pub fn load(room: &mut Room<Database>) -> Self {
         read(room, TABLE, KEY).unwrap_or_default()
     }
@@ -33,9 +42,13 @@ impl WithdrawnRemovals {
 
 impl Present<'_> {
     /// Stores who is shut out now, before the assumptions are withdrawn.
-    pub(in crate::rooms) fn keep_removals(&mut self) -> Result<(), JobError> {
-        let mut by_server = BTreeMap::new();
+    pub(in crate::rooms) fn keep_restrictions(&mut self) -> Result<(), JobError> {
+        let (mut by_server, mut admitted) = (BTreeMap::new(), BTreeSet::new());
+        let (settings, is_closed) = (self.assumed_settings()?, !self.is_public()?);
         for server in Vec::from_iter(self.room.servers_heard_of().map(String::from)) {
+            if is_closed && self.is_admitted(&server)? {
+                admitted.insert(server.clone());
+            }
             let removals = if self.is_still_shut_out(&server)? {
                 self.memory.withdrawn.by_server[&server].clone()
             } else if self.denying_acl(&server)?.is_some() || !self.is_in_room(&server)? {
@@ -45,37 +58,128 @@ impl Present<'_> {
             };
             by_server.extend((!removals.is_empty()).then_some((server, removals)));
         }
-        self.memory.withdrawn = WithdrawnRemovals { withdrawn_at_ms: now_ms(), by_server };
+        self.memory.withdrawn =
+            Withdrawn { withdrawn_at_ms: now_ms(), by_server, settings, admitted };
         write(self.room, TABLE, KEY, &self.memory.withdrawn)
     }
 
+    /// Whether a withdrawn removal of a server still holds.
     pub(in crate::rooms) fn is_still_shut_out(&mut self, server: &str) -> Result<bool, JobError> {
-        let WithdrawnRemovals { withdrawn_at_ms, ref by_server } = self.memory.withdrawn;
-        let Some(removals) = by_server.get(server).cloned() else { return Ok(false) };
-        let own_name = self.context.settings.name.clone();
-        let (view, room) = self.view()?;
-        let entries = room.memberships_of(view.state, server);
-        let is_judged = |id: &EventId| {
-            let position = room.position(id);
-            position.is_some_and(|it| view.merged.contains(it) || room.verdict_at(it).is_err())
+        let Some(removals) = self.memory.withdrawn.by_server.get(server).cloned() else {
+            return Ok(false);
         };
-        let is_new_invite = |&it: &Position| {
-            room.membership_at(it) == Some(Membership::Invite)
-                && server_of(room.sender_at(it)) == Some(&own_name)
-                && room.timestamp_at(it) >= withdrawn_at_ms
-        };
-        let mut newer = room.assumptions().iter().filter(|it| it.1.made_at_ms >= withdrawn_at_ms);
-        // What waits is unknown to the new source, or lies between two of its gaps.
-        let may_be_unknown = |id| room.is_waiting(id) && !room.skipped().contains(id);
-        let is_over = removals.iter().all(is_judged)
-            || newer.any(|it| is_judged(&it.0.event())) && !removals.iter().any(may_be_unknown)
-            || entries.iter().any(is_new_invite);
+        let is_over = self.are_settled(&removals)? || self.has_new_invite(server)?;
         // It stays over, although an invite is soon replaced.
         if is_over {
             self.memory.withdrawn.by_server.remove(server);
             write(self.room, TABLE, KEY, &self.memory.withdrawn)?;
         }
         Ok(!is_over)
+    }
+
+    /// Whether a withdrawn removal, ACL or join rule keeps a server out.
+    pub(super) fn is_kept_out(&mut self, server: &str) -> Result<bool, JobError> {
+        let denies = |it: Pdu| !acl::allows(it.content(), server);
+        if self.is_still_shut_out(server)?
+            || self.withdrawn_setting(SERVER_ACL)?.is_some_and(denies)
+        {
+            return Ok(true);
+        }
+        if self.memory.withdrawn.admitted.contains(server) || !self.is_still_closed()? {
+            return Ok(false);
+        }
+        let is_invited = self.has_new_invite(server)?;
+        if is_invited {
+            self.memory.withdrawn.admitted.insert(server.into());
+            write(self.room, TABLE, KEY, &self.memory.withdrawn)?;
+        }
+        Ok(!is_invited)
+    }
+
+    /// Refuses to draft a join that a withdrawn join rule would not have allowed.
+    pub(super) fn check_withdrawn_join_rule(&mut self, event: &Pdu) -> Result<(), JobError> {
+        if !is_join(event) || !self.is_still_closed()? {
+            return Ok(());
+        }
+        let (view, room) = self.view()?;
+        let entry = room.get(view.state, MEMBER, event.sender()).and_then(|id| room.position(&id));
+        match entry.and_then(|it| room.membership_at(it)) {
+            Some(Membership::Join | Membership::Invite) => Ok(()),
+            _ => Err(JobError::forbidden(
+                "the room was closed beyond a gap, so this takes an invite",
+            )),
+        }
+    }
+
+    /// The withdrawn event of this type with an empty state key, if it still restricts.
+    pub(super) fn withdrawn_setting(&mut self, event_type: &str) -> Result<Option<Pdu>, JobError> {
+        let json = self.memory.withdrawn.settings.get(event_type);
+        let Some(event) = json.and_then(|it| Pdu::parse(it.as_bytes(), self.room.version()).ok())
+        else {
+            return Ok(None);
+        };
+        let (view, room) = self.view()?;
+        let entry = room.get(view.state, event_type, "").and_then(|id| room.position(&id));
+        if !entry.is_some_and(|it| self.is_new_and_ours(it)) && !self.are_settled(&[event.id()])? {
+            return Ok(Some(event));
+        }
+        self.memory.withdrawn.settings.remove(event_type);
+        write(self.room, TABLE, KEY, &self.memory.withdrawn).map(|()| None)
+    }
+
+    fn is_still_closed(&mut self) -> Result<bool, JobError> {
+        Ok(self.withdrawn_setting(JOIN_RULES)?.is_some_and(|it| !is_public(&it)))
+    }
+
+    /// Whether withdrawn events have been judged anew, or a new assumption has taken their place.
+    fn are_settled(&mut self, ids: &[EventId]) -> Result<bool, JobError> {
+        let withdrawn_at_ms = self.memory.withdrawn.withdrawn_at_ms;
+        let (view, room) = self.view()?;
+        let is_judged = |id: &EventId| {
+            let position = room.position(id);
+            position.is_some_and(|it| view.merged.contains(it) || room.verdict_at(it).is_err())
+        };
+        let mut newer = room.assumptions().iter().filter(|it| it.1.made_at_ms >= withdrawn_at_ms);
+        // What waits is unknown to the new source, or lies between two of its gaps.
+        let may_be_unknown = |id| room.is_waiting(id) && !room.skipped().contains(id);
+        Ok(ids.iter().all(is_judged)
+            || newer.any(|it| is_judged(&it.0.event())) && !ids.iter().any(may_be_unknown))
+    }
+
+    fn has_new_invite(&mut self, server: &str) -> Result<bool, JobError> {
+        Ok(self.invites_of(server)?.into_iter().any(|it| self.is_new_and_ours(it)))
+    }
+
+    fn invites_of(&mut self, server: &str) -> Result<Vec<Position>, JobError> {
+        let (view, room) = self.view()?;
+        let mut entries = room.memberships_of(view.state, server);
+        entries.retain(|&it| room.membership_at(it) == Some(Membership::Invite));
+        Ok(entries)
+    }
+
+    fn is_new_and_ours(&self, event: Position) -> bool {
+        server_of(self.room.sender_at(event)) == Some(&self.context.settings.name)
+            && self.room.timestamp_at(event) >= self.memory.withdrawn.withdrawn_at_ms
+    }
+
+    fn is_admitted(&mut self, server: &str) -> Result<bool, JobError> {
+        Ok((self.is_in_room(server)? || !self.invites_of(server)?.is_empty())
+            && !self.is_kept_out(server)?)
+    }
+
+    /// They include those that an earlier withdrawal has left in force.
+    fn assumed_settings(&mut self) -> Result<BTreeMap<String, String>, JobError> {
+        let mut assumed = BTreeMap::new();
+        for event_type in [JOIN_RULES, VISIBILITY, SERVER_ACL] {
+            let mut events = self.settings(event_type)?;
+            events.retain(|it| {
+                self.room.position(&it.id()).is_none_or(|it| self.room.is_assumed_at(it))
+            });
+            // A redacted ACL would deny every server.
+            events.retain(|it| event_type != SERVER_ACL || it.is_whole());
+            assumed.extend(events.pop().map(|it| (event_type.to_owned(), it.to_json())));
+        }
+        Ok(assumed)
     }
 
     fn assumed_removals(&mut self, server: &str) -> Result<Vec<EventId>, JobError> {

@@ -25,7 +25,7 @@ use self::statements::{Questions, Statements};
 use self::templates::{Requests, Templates};
 pub(crate) use self::templates::{kept_statements, note_template};
 use super::own_place::is_out;
-use super::stuck::is_stuck;
+use super::stuck::{is_stuck, may_be_stuck};
 use super::{Joiner, LiveRoom};
 use crate::JobError;
 
@@ -125,6 +125,7 @@ impl Basis {
         if demand == (None, false)
             || room.require_may_witness().is_err()
             || is_stuck(room)?
+            || may_be_stuck(room)?
             || is_out(room)?
         {
             return Ok(None);

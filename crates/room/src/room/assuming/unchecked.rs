@@ -3,7 +3,7 @@
 //! A source's word gives states, and never events. So such a copy counts as an entry or an auth event,
 //! and for nothing else: it redacts nothing, and the room's owner neither shows it nor passes it on.
 
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::Event;
 
 use crate::entry::{self, Entry};
@@ -16,6 +16,13 @@ impl<L: Log> Room<L> {
         let event = position.event();
         Ok(self.dag.history.label(event).is_some_and(|it| it.own.is_some())
             && self.read_entry(event)?.on_trust.is_some_and(|it| !it.is_verified))
+    }
+
+    /// Whether an event is such a copy and no state event, so that it counts for nothing.
+    pub fn is_unverified_message(&mut self, id: &EventId) -> Result<bool, RoomError> {
+        let position = self.has_assumed_events().then(|| self.position(id)).flatten();
+        let message = position.filter(|&it| self.key_at(it).is_none());
+        message.map_or(Ok(false), |it| self.is_unverified_at(it))
     }
 
     /// Gives an unchecked copy the signatures of one that has been `checked`, in place of its own.

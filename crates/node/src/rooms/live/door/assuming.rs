@@ -44,7 +44,7 @@ impl LiveRoom {
     /// Takes all assumptions out of the history. Positions change then, so the room is read from disk
     /// again for that, after this job.
     pub fn withdraw_assumptions(&mut self) -> Result<(), JobError> {
-        self.present().keep_removals()?;
+        self.present().keep_restrictions()?;
         self.door.is_withdrawing = true;
         Ok(self.room.log_mut().put(WITHDRAWAL_TABLE, b"", b"")?)
     }
