@@ -99,6 +99,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server notices that its disk went back, and whom it believes about a vanished server's key.
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas hold copies and delay readiness.
 - [caught-up-on-evidence.md](caught-up-on-evidence.md): saying whom a server has heard, in place of a list of doubts.
+- [old-parents.md](old-parents.md): a template waits until the resident knows that it is not stuck.
 - [no-timer-ends-a-loss.md](no-timer-ends-a-loss.md): whom a room waits for after a known loss, and how a key tells a first start from a lost machine.
 - [in-sync-replicas.md](in-sync-replicas.md): restarting without a dead replica, although any disk may be old.
 - [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent.
