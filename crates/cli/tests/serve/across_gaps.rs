@@ -219,7 +219,7 @@ fn a_source_s_extremity_that_is_forged_in_our_user_s_name_counts_for_nothing() {
         assert_eq!(export(&node, room_id).pop().map(|it| it.id()), Some(said.id()));
         let path = format!("/_matrix/federation/v1/event/{}", forged.id());
         assert_eq!(source.server.get(&node, &path), Err("404 M_NOT_FOUND".into()));
-        assert_eq!(node.get(&room_path(room_id, &format!("events/{}", forged.id()))).status, 404);
+        assert_eq!(node.get(&room_path(room_id, &format!("events/{}", forged.id()))).status, 403);
         let graph = node.get(&room_path(room_id, "graph")).json.to_string();
         assert!(graph.contains(&forged.id().to_string()) && !graph.contains(r#""forged""#));
         let packed = |event: &Pdu| {
@@ -251,10 +251,7 @@ fn a_withdrawal_keeps_strangers_out_until_our_user_opens_the_room_again() {
                 let path = format!("/_matrix/federation/v1/event/{}", opening.id());
                 stranger.server.get(node, &path).is_ok()
             }
-            _ => {
-                stranger.server.make_join(node, room_id, &stranger.user()).is_ok()
-                    || stranger.server.send_join(node, &join, true).is_ok()
-            }
+            _ => stranger.server.make_join(node, room_id, &stranger.user()).is_ok(),
         };
         eventually(|| gets_in(&node));
         source.make(Flaw::Purged);
@@ -262,10 +259,7 @@ fn a_withdrawal_keeps_strangers_out_until_our_user_opens_the_room_again() {
         source.make(Flaw::Purged);
         let last = source.say_to(&node);
         eventually(|| node.state_at(&last).json["status"] == "assumed");
-        eventually(|| {
-            let template = source.server.make_join(&node, room_id, last.sender());
-            template.is_ok_and(|it| it.prev_events().contains(&last.id()))
-        });
+        eventually(|| !gets_in(&node));
 
         source.holder().refused = "state_ids";
         let path = room_path(room_id, &format!("assumptions/state/{}", last.id()));
@@ -276,6 +270,12 @@ fn a_withdrawal_keeps_strangers_out_until_our_user_opens_the_room_again() {
         node.start();
         say(&node, room_id);
         assert!(!gets_in(&node), "{event_type}");
+        if event_type != VISIBILITY {
+            assert_eq!(
+                stranger.server.send_join(&node, &join, true).err(),
+                Some("403 M_FORBIDDEN".into())
+            );
+        }
         let again = json!({"sender": node.user("ada"), "type": event_type, "state_key": "", "content": content(&open)});
         assert_eq!(node.in_room(room_id, "send", again).status, 200);
         eventually(|| gets_in(&node));

@@ -68,7 +68,7 @@ impl Source {
     pub fn new() -> Self {
         let holder = Arc::new(Mutex::new(Holder::default()));
         let shared = holder.clone();
-        let answer = async move |Path(path): Path<String>,
+        let answer = async move |Path((_, path)): Path<(String, String)>,
                                  Query(query): Query<Vec<(String, String)>>,
                                  body: String| {
             if path.starts_with("backfill") {
@@ -78,7 +78,7 @@ impl Source {
             let answer = shared.lock().unwrap().answer(&path, &query, body);
             answer.map(Json).ok_or_else(|| MatrixError::not_found("not here"))
         };
-        let routes = Router::new().route("/_matrix/federation/v1/{*path}", any(answer));
+        let routes = Router::new().route("/_matrix/federation/{version}/{*path}", any(answer));
         Self { server: Stranger::serving(routes), room_id: String::new(), holder }
     }
 

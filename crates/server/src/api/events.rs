@@ -266,7 +266,9 @@ pub(super) async fn one(
         return Ok((kind, super::member::event(&member, id).await?));
     }
     let job = move |room: &mut LiveRoom| match room.event(&id)? {
-        Some(_) if room.is_unverified_message(&id)? => Err(room.unknown_event()),
+        Some(_) if room.is_unverified_message(&id)? => Err(JobError::forbidden(
+            "that event is withheld until a copy with good signatures comes",
+        )),
         Some(event) if !event.is_whole() => Ok(event),
         Some(event) => room.require_redactions().map(|()| event),
         None => Err(room.unknown_event()),
