@@ -259,7 +259,10 @@ fn a_withdrawal_keeps_strangers_out_until_our_user_opens_the_room_again() {
         source.make(Flaw::Purged);
         let last = source.say_to(&node);
         eventually(|| node.state_at(&last).json["status"] == "assumed");
-        eventually(|| !gets_in(&node));
+        eventually(|| {
+            let template = source.server.make_join(&node, room_id, last.sender());
+            template.is_ok_and(|it| it.prev_events().contains(&last.id()))
+        });
 
         source.holder().refused = "state_ids";
         let path = room_path(room_id, &format!("assumptions/state/{}", last.id()));

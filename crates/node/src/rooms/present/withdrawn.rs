@@ -171,7 +171,8 @@ impl Present<'_> {
     fn assumed_settings(&mut self) -> Result<BTreeMap<String, String>, JobError> {
         let mut assumed = BTreeMap::new();
         for event_type in [JOIN_RULES, VISIBILITY, SERVER_ACL] {
-            let mut events = self.settings(event_type)?;
+            let mut events =
+                [self.settings(event_type)?, self.unmerged_settings(event_type)?].concat();
             events.retain(|it| {
                 self.room.position(&it.id()).is_none_or(|it| self.room.is_assumed_at(it))
             });
@@ -180,6 +181,17 @@ impl Present<'_> {
             assumed.extend(events.pop().map(|it| (event_type.to_owned(), it.to_json())));
         }
         Ok(assumed)
+    }
+
+    /// The chosen parents take a moment to follow an assumption.
+    fn unmerged_settings(&mut self, event_type: &str) -> Result<Vec<Pdu>, JobError> {
+        let ((view, room), mut entries) = (self.view()?, BTreeSet::new());
+        for head in Vec::from_iter(room.head_positions().filter(|&it| room.is_assumed_at(it))) {
+            let state = room.state_after(&[room.id_at(head)])?;
+            entries.extend(room.get(state, event_type, "").and_then(|id| room.position(&id)));
+        }
+        entries.retain(|&it| room.is_outlier_at(it) && !view.merged.contains(it));
+        entries.into_iter().map(|it| Ok(room.event_at(it)?)).collect()
     }
 
     fn assumed_removals(&mut self, server: &str) -> Result<Vec<EventId>, JobError> {
