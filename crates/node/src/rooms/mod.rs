@@ -31,6 +31,7 @@ mod scrubbing;
 mod slots;
 mod standing;
 mod stuck;
+mod template_jobs;
 #[cfg(test)]
 mod test_room;
 mod unloading;
@@ -85,7 +86,8 @@ pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
 pub(crate) use self::stuck::Lacked;
-pub use self::stuck::{is_stuck, require_not_stuck, run_unless_stuck};
+pub use self::stuck::{is_stuck, require_not_stuck};
+pub use self::template_jobs::run_unless_stuck;
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 

@@ -4,20 +4,13 @@
 //! Any member can make an event wait, or list one that nobody can check, so nobody else's events count.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::ControlFlow::{Break, Continue};
 
 use roomstate_event::{EventId, ServerName};
-use roomstate_protocol::Timers;
-use roomstate_protocol::admission::Sender;
-use tokio::time::{Instant, sleep};
 
+use super::LiveRoom;
 use super::live::door::{is_in_room, join_contacts};
-use super::own_place::{is_out, require_not_left_behind};
-use super::{LiveRoom, Priority, RoomHandle};
+use super::own_place::is_out;
 use crate::JobError;
-
-/// How often a waiting template looks at its room, at most.
-const MAX_LOOKS: u32 = 100;
 
 /// For each chosen server that speaks only Matrix, the events on which it built and that the room lacked
 /// at the last look.
@@ -40,32 +33,6 @@ pub fn require_not_stuck(room: &mut LiveRoom) -> Result<(), JobError> {
     }
 }
 
-/// Rule 11: runs a job that makes a template, once the room knows that it is not stuck.
-pub async fn run_unless_stuck<T: Send + 'static>(
-    room: &RoomHandle,
-    (sender, priority): (Sender, Priority),
-    mut make: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-) -> Result<T, JobError> {
-    let (began, patience) = (Instant::now(), Timers::DEFAULT.sync.posted_patience);
-    loop {
-        let may_wait = began.elapsed() < patience;
-        let attempt = move |room: &mut LiveRoom| {
-            require_not_left_behind(room)?;
-            require_not_stuck(room)?;
-            match may_wait {
-                true if may_be_stuck(room)? => Ok(Continue(make)),
-                false if lags_chosen_follower(room)? => Err(refusal()),
-                _ => make(room).map(Break),
-            }
-        };
-        match room.run_as(sender.clone(), priority, attempt).await? {
-            Break(made) => return Ok(made),
-            Continue(unused) => make = unused,
-        }
-        sleep(patience / MAX_LOOKS).await;
-    }
-}
-
 /// Rule 11: whether the next few seconds may show that the room is stuck.
 pub(super) fn may_be_stuck(room: &mut LiveRoom) -> Result<bool, JobError> {
     let has_chosen =
@@ -77,7 +44,7 @@ pub(super) fn may_be_stuck(room: &mut LiveRoom) -> Result<bool, JobError> {
 }
 
 /// Whether a chosen server that speaks only Matrix has built on events that have not resolved here.
-fn lags_chosen_follower(room: &mut LiveRoom) -> Result<bool, JobError> {
+pub(super) fn lags_chosen_follower(room: &mut LiveRoom) -> Result<bool, JobError> {
     for (server, named) in room.slot::<Lacked>().0.0.clone() {
         let sent = room.waiting().filter(|id| room.is_waiting_from(id, &server));
         let lags = named.into_iter().chain(sent).any(|id| {
@@ -90,7 +57,7 @@ fn lags_chosen_follower(room: &mut LiveRoom) -> Result<bool, JobError> {
     Ok(false)
 }
 
-fn refusal() -> JobError {
+pub(super) fn refusal() -> JobError {
     JobError::unavailable("this server cannot take the room's newest events")
 }
 

@@ -29,7 +29,7 @@ pub(super) struct Withdrawn {
     /// The JSON of the assumed join rule, history visibility and ACL, by type.
     #[serde(default)]
     settings: BTreeMap<String, String>,
-    /// The servers that were in the room or invited, if it was closed.
+    /// The servers that were in the room or invited, if the join rule was assumed.
     #[serde(default)]
     admitted: BTreeSet<String>,
 }
@@ -44,9 +44,9 @@ impl Present<'_> {
     /// Stores who is shut out now, before the assumptions are withdrawn.
     pub(in crate::rooms) fn keep_restrictions(&mut self) -> Result<(), JobError> {
         let (mut by_server, mut admitted) = (BTreeMap::new(), BTreeSet::new());
-        let (settings, is_closed) = (self.assumed_settings()?, !self.is_public()?);
+        let settings = self.assumed_settings()?;
         for server in Vec::from_iter(self.room.servers_heard_of().map(String::from)) {
-            if is_closed && self.is_admitted(&server)? {
+            if settings.contains_key(JOIN_RULES) && self.is_admitted(&server)? {
                 admitted.insert(server.clone());
             }
             let removals = if self.is_still_shut_out(&server)? {
