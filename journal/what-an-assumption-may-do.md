@@ -30,3 +30,9 @@ wrong and can be taken back.
 - *Send the source all our waiting events.* Synapse would take purged messages for new ones.
 - *Let the resolver choose between our join rule and the assumed one.* If theirs follows ours, as it mostly does, that merge
   can bring ours back, which is a state reset.
+
+## A wrong guess
+
+The kept join rule vanished if somebody had just asked for a template. We first blamed parents that lagged behind the assumption, and
+reading all forward extremities changed nothing. The commit of the withdrawal had published the present before the room was read again.
+The assumed rule still had its verdict then, and so passed for judged anew.

@@ -32,6 +32,9 @@ pub(super) struct Withdrawn {
     /// The servers that were in the room or invited, if the join rule was assumed.
     #[serde(default)]
     admitted: BTreeSet<String>,
+    /// Until the room has been read again, the assumed events still have their verdicts.
+    #[serde(skip)]
+    awaits_reload: bool,
 }
 
 impl Withdrawn {
@@ -58,8 +61,13 @@ impl Present<'_> {
             };
             by_server.extend((!removals.is_empty()).then_some((server, removals)));
         }
-        self.memory.withdrawn =
-            Withdrawn { withdrawn_at_ms: now_ms(), by_server, settings, admitted };
+        self.memory.withdrawn = Withdrawn {
+            withdrawn_at_ms: now_ms(),
+            by_server,
+            settings,
+            admitted,
+            awaits_reload: true,
+        };
         write(self.room, TABLE, KEY, &self.memory.withdrawn)
     }
 
@@ -133,6 +141,9 @@ impl Present<'_> {
 
     /// Whether withdrawn events have been judged anew, or a new assumption has taken their place.
     fn are_settled(&mut self, ids: &[EventId]) -> Result<bool, JobError> {
+        if self.memory.withdrawn.awaits_reload {
+            return Ok(false);
+        }
         let withdrawn_at_ms = self.memory.withdrawn.withdrawn_at_ms;
         let (view, room) = self.view()?;
         let is_judged = |id: &EventId| {
@@ -171,8 +182,7 @@ impl Present<'_> {
     fn assumed_settings(&mut self) -> Result<BTreeMap<String, String>, JobError> {
         let mut assumed = BTreeMap::new();
         for event_type in [JOIN_RULES, VISIBILITY, SERVER_ACL] {
-            let mut events =
-                [self.settings(event_type)?, self.unmerged_settings(event_type)?].concat();
+            let mut events = self.settings(event_type)?;
             events.retain(|it| {
                 self.room.position(&it.id()).is_none_or(|it| self.room.is_assumed_at(it))
             });
@@ -181,17 +191,6 @@ impl Present<'_> {
             assumed.extend(events.pop().map(|it| (event_type.to_owned(), it.to_json())));
         }
         Ok(assumed)
-    }
-
-    /// The chosen parents take a moment to follow an assumption.
-    fn unmerged_settings(&mut self, event_type: &str) -> Result<Vec<Pdu>, JobError> {
-        let ((view, room), mut entries) = (self.view()?, BTreeSet::new());
-        for head in Vec::from_iter(room.head_positions().filter(|&it| room.is_assumed_at(it))) {
-            let state = room.state_after(&[room.id_at(head)])?;
-            entries.extend(room.get(state, event_type, "").and_then(|id| room.position(&id)));
-        }
-        entries.retain(|&it| room.is_outlier_at(it) && !view.merged.contains(it));
-        entries.into_iter().map(|it| Ok(room.event_at(it)?)).collect()
     }
 
     fn assumed_removals(&mut self, server: &str) -> Result<Vec<EventId>, JobError> {

@@ -1,0 +1,41 @@
+//! Holding a template back while its room cannot tell whether it is stuck. See `docs/protocol/caught-up.md`.
+
+use std::ops::ControlFlow::{Break, Continue};
+
+use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Sender;
+use tokio::time::{Instant, sleep};
+
+use super::own_place::require_not_left_behind;
+use super::stuck::{lags_chosen_follower, may_be_stuck, refusal, require_not_stuck};
+use super::{LiveRoom, Priority, RoomHandle};
+use crate::JobError;
+
+/// How often a waiting template looks at its room, at most.
+const MAX_LOOKS: u32 = 100;
+
+/// Rule 11: runs a job that makes a template, once the room knows that it is not stuck.
+pub async fn run_unless_stuck<T: Send + 'static>(
+    room: &RoomHandle,
+    (sender, priority): (Sender, Priority),
+    mut make: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+) -> Result<T, JobError> {
+    let (began, patience) = (Instant::now(), Timers::DEFAULT.sync.posted_patience);
+    loop {
+        let may_wait = began.elapsed() < patience;
+        let attempt = move |room: &mut LiveRoom| {
+            require_not_left_behind(room)?;
+            require_not_stuck(room)?;
+            match may_wait {
+                true if may_be_stuck(room)? => Ok(Continue(make)),
+                false if lags_chosen_follower(room)? => Err(refusal()),
+                _ => make(room).map(Break),
+            }
+        };
+        match room.run_as(sender.clone(), priority, attempt).await? {
+            Break(made) => return Ok(made),
+            Continue(unused) => make = unused,
+        }
+        sleep(patience / MAX_LOOKS).await;
+    }
+}
