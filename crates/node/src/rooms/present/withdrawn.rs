@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::access::{JOIN_RULES, MEMBER, VISIBILITY, is_public};
 use super::{Present, TABLE, acl, read, write};
 use crate::JobError;
-use crate::rooms::is_join;
+use crate::rooms::membership_of;
 
 const KEY: &str = "withdrawn removals";
 const MAX_REMOVALS_PER_SERVER: usize = 8;
@@ -106,7 +106,7 @@ impl Present<'_> {
 
     /// Refuses to draft a join that a withdrawn join rule would not have allowed.
     pub(super) fn check_withdrawn_join_rule(&mut self, event: &Pdu) -> Result<(), JobError> {
-        if !is_join(event) || !self.is_still_closed()? {
+        if membership_of(event).as_deref() != Some("join") || !self.is_still_closed()? {
             return Ok(());
         }
         let (view, room) = self.view()?;
