@@ -14,8 +14,8 @@ wrong and can be taken back.
 
 1. **A source's word gives states, and never events.** An unchecked copy is an entry or an auth event, and nothing more.
 2. **Nothing is destroyed on an assumption.** Such a redaction hides its target.
-3. **A withdrawal lets no removed server back in.** At first that covered reading alone, and a tester had such a server join and redact. A join rule
-   or history visibility from beyond the gap is still lost until the gap is crossed again.
+3. **A withdrawal gives nobody a right that the assumed state had denied it.** At first that covered a removed server's reading alone. A tester had such a server join and redact,
+   and then had strangers enter a room that was closed beyond the gap. So the assumed join rule, history visibility and ACL go on restricting too, until one of our users sets another.
 4. **What we have and the source lacks is kept.** The source is asked, where the events cannot tell.
 
 ## Options that lost
@@ -30,3 +30,9 @@ wrong and can be taken back.
 - *Send the source all our waiting events.* Synapse would take purged messages for new ones.
 - *Let the resolver choose between our join rule and the assumed one.* If theirs follows ours, as it mostly does, that merge
   can bring ours back, which is a state reset.
+
+## A wrong guess
+
+The kept join rule vanished if somebody had just asked for a template. We first blamed parents that lagged behind the assumption, and
+reading all forward extremities changed nothing. The commit of the withdrawal had published the present before the room was read again.
+The assumed rule still had its verdict then, and so passed for judged anew.
