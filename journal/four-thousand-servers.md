@@ -33,3 +33,15 @@ What is left:
   Another 57 a second came after the last event had been sent, and we do not know why.
 - **The last leg is most of a message's way.** In the median, 99% of the residents have it after 0.49 s, and the members 1.2 s later. Among so many residents a feeder has only 1.25 rounds a second.
 - **The heal** takes 12 s at the median resident, and 28 s at the last.
+
+## The second run failed
+
+**We had concluded from the first that full machines explain the popular witnesses' troubles. That was too quick.** Here a machine had seven newcomers in place of 41, and the troubles were back.
+The code, the seed, the cores and the number of residents all differed, so we cannot divide the blame. In each half minute of the first two, the join's p99 was under 1 s.
+
+- **Feeders' questions grow with the residents.** A feeder's rounds stop slowing at 64 residents. Before the heal, the two most popular witnesses answered 150 to 280 questions a second, against 80 in the first run.
+- **They had less than a core.** After the heal the second one's process got 62 to 80% of one. Its tunnel took a third of a core and the host a quarter. The two machines dropped 96,000 and 183,000 UDP packets.
+- **The second one fell behind for four minutes.** Its room ran 800 to 2,100 jobs a second and was 70 to 80% busy. It refused most questions and joins.
+- **The first needed 295 s after its restart.** Meanwhile it refused up to 970 users' joins a second, which the storm repeats every 250 ms, and 210 questions.
+
+So the three suspects above stay open for a popular witness on a small machine. We did not learn why one machine was lost, and did nothing about [new servers a second](one-core.md).
