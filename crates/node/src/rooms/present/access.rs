@@ -193,7 +193,7 @@ impl Present<'_> {
     }
 
     /// The event of this type with an empty state key: that of the chosen parents' state, and then
-    /// the restriction that has taken its place, if one has, and a [withdrawn](super::withdrawn) one.
+    /// the restriction that has taken its place, if one has, and a withdrawn one.
     /// A right needs all of them.
     pub fn settings(&mut self, event_type: &str) -> Result<Vec<Pdu>, JobError> {
         let withdrawn = self.withdrawn_setting(event_type)?.map(Ok);
