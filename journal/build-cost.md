@@ -50,3 +50,5 @@ We also took `strip = true` in the profile to be enough. Cargo forgets it for a 
 - Debug information was most of the 226 MB. Without it and without incremental state, `cargo test --workspace` leaves 1.8 GB.
 - An `async fn` is compiled into every crate that awaits it, and a generic function once for each type. `Request::send` brought all of hyper and the DNS resolver
   into each caller, and now returns a boxed future. The code that starts a room's worker is no longer generic over the job. We did not time these two on their own.
+
+At `36a7a2cf` the program is far over its limit of 50 MB. It had 79.1 MB shortly before, and has 60.8 with one codegen unit in every crate. That build took 17 minutes on a busy machine, so the profile stays as it is.
