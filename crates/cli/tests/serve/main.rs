@@ -84,6 +84,7 @@ mod succession;
 mod support;
 mod syncing;
 mod three_replicas;
+mod undone_kicks;
 mod unmerged;
 mod verifying;
 mod vouching;

@@ -37,7 +37,7 @@ use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
 use crate::policy::RoomPolicy;
 use crate::proving::Reader;
-use crate::rooms::{Access, Delivery, banned_users, precede_first_loss};
+use crate::rooms::{Access, Delivery, banned_users, limiting_removals, precede_first_loss};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -311,6 +311,25 @@ pub(super) async fn shown(
         room.require_may_witness()?;
         room.present().require_some_access(&sender.name)?;
         super::shown::judge(room, sender, &asked)
+    };
+    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+}
+
+/// Names the kicks and bans that some redactions evade, which the member may never have seen.
+pub(super) async fn kicks(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<RoomId>,
+    request: Signed,
+) -> Result<Json<BTreeSet<EventId>>, MatrixError> {
+    let (redactions, room): (Vec<EventId>, _) = (request.json()?, feeds.room(&room_id)?);
+    require_at_most(redactions.len(), MAX_JUDGED, "events")?;
+    until_resolved(&room, redactions.clone()).await?;
+    let asker = request.origin.clone();
+    let job = move |room: &mut LiveRoom| {
+        room.present().require_full_access(&asker)?;
+        let redactions = redactions.iter().filter_map(|id| room.position(id));
+        let accepted = redactions.filter(|&it| room.verdict_at(it).is_ok()).collect();
+        limiting_removals(room, accepted)
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
 }

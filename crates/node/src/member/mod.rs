@@ -41,6 +41,7 @@ mod resting;
 mod sending;
 mod timeline;
 mod transactions;
+mod undone_kicks;
 mod unmerged;
 mod whole_state;
 
@@ -164,7 +165,6 @@ pub struct Inner {
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
     cited: Mutex<reach::Cited>,
-    removed_users: Mutex<reach::RemovedUsers>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -474,7 +474,6 @@ impl Member {
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             cited: Mutex::default(),
-            removed_users: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),

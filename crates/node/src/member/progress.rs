@@ -37,6 +37,7 @@ pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const KICKS: &str = "member kicks";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
@@ -233,7 +234,7 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, POSITIONS, REDACTED, SCROLLBACKS];
+        let tables = [ROOMS, PROGRESS, OUTBOX, POSITIONS, REDACTED, KICKS, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 

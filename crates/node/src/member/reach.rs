@@ -15,14 +15,13 @@ use roomstate_room::Reach;
 use super::paging::Wanted;
 use super::redactions::Reaches;
 use super::{Member, MemberError};
-use crate::rooms::{Levels, restricts};
+use crate::rooms::Levels;
 
 const POWER_LEVELS: &str = "m.room.power_levels";
 /// How many of the power levels that redactions have cited are kept at hand.
 const MOST_CITED: usize = 16;
 /// So many of their other `auth_events` are remembered.
 const MOST_OTHERS: usize = 1024;
-const MOST_REMOVED: usize = 1024;
 const QUESTIONS_AT_ONCE: usize = 4;
 
 /// The `auth_events` of redactions that were fetched last, newest first. Each fetch holds up the feed.
@@ -31,9 +30,6 @@ pub(super) struct Cited {
     levels: VecDeque<Pdu>,
     others: VecDeque<EventId>,
 }
-
-/// The users of the last kicks and bans that frames have shown, newest first.
-pub(super) type RemovedUsers = VecDeque<String>;
 
 impl Member {
     /// The reach of each redaction that a frame shows, under the state after the heads `at`.
@@ -47,15 +43,12 @@ impl Member {
         if let Some(it) = frame.events.iter().find(|it| Some(it.pdu.id()) == frame.power_levels) {
             self.remember_entry(it.pdu.clone());
         }
-        for event in frame.events.iter().filter(|it| it.is_shown && restricts(&it.pdu)) {
-            if let Some(user) = event.pdu.state_key().filter(|it| !it.is_empty()) {
-                let removed = &mut self.removed_users.lock();
-                removed.truncate(MOST_REMOVED - 1);
-                removed.push_front(user.into());
-            }
-        }
+        // What is new to heads that had these power levels already is no ancestor of them.
+        let had_levels =
+            age != Age::Old && self.view.borrow().progress.power_levels == frame.power_levels;
+        self.note_kicks(frame, had_levels).await?;
         let redactions = frame.events.iter().filter(|it| it.is_shown && it.pdu.redacts().is_some());
-        let (redactions, mut reaches) = (Vec::from_iter(redactions), Reaches::new());
+        let (mut redactions, mut reaches) = (Vec::from_iter(redactions), Reaches::new());
         if redactions.is_empty() {
             return Ok(reaches);
         }
@@ -70,19 +63,17 @@ impl Member {
             reaches.insert(id, then.min(now));
             demoted.extend((now < then).then_some((id, then)));
         }
-        // What is new to heads that had these power levels already is no ancestor of them.
-        let had_levels = self.view.borrow().progress.power_levels == frame.power_levels;
-        if age == Age::Old || age == Age::New && !had_levels {
+        if age != Age::Unmerged && !had_levels {
             let ids = Vec::from_iter(demoted.iter().map(|(id, _)| *id));
             let earlier = self.before_first_loss(&ids, frame.power_levels).await?;
             reaches.extend(demoted.into_iter().filter(|(id, _)| earlier.contains(id)));
         }
-        // Only the history shows whether a removed moderator is back by a state reset.
-        let is_doubtful = |it: &&SealedEvent| {
-            reaches[&it.pdu.id()] == Reach::Anybody
-                && self.removed_users.lock().iter().any(|user| user == it.pdu.sender())
-        };
-        let mut doubtful = Vec::from_iter(redactions.into_iter().filter(is_doubtful).cloned());
+        // Only the history shows whether a proven kick counts, since it may be backdated itself.
+        let levels = Levels { levels: levels.as_ref(), create: &self.create };
+        redactions.retain(|it| {
+            reaches[&it.pdu.id()] == Reach::Anybody && !levels.outranks_levels(it.pdu.sender())
+        });
+        let mut doubtful = Box::pin(self.in_doubt((at, state_hash), frame, redactions)).await?;
         doubtful.iter().for_each(|it| _ = reaches.remove(&it.pdu.id()));
         reaches.extend(self.have_judged(at.events(), doubtful.iter_mut().collect()).await?);
         Ok(reaches)

@@ -72,7 +72,8 @@ impl Levels<'_> {
         self.listed("users", user).or(self.named("users_default")).unwrap_or(0.into())
     }
 
-    fn outranks_levels(&self, user: &str) -> bool {
+    /// Whether a user is above all power levels, so that nobody can remove it.
+    pub fn outranks_levels(&self, user: &str) -> bool {
         (self.levels.is_none() || self.create.version().privileged_creators())
             && creators(self.create).iter().any(|creator| creator == user)
     }

@@ -92,7 +92,9 @@ pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 
 pub use self::redactions::may_redact_others;
-pub(crate) use self::redactions::{precede_first_loss, reach_now, reaches_under};
+pub(crate) use self::redactions::{
+    limiting_removals, precede_first_loss, reach_now, reaches_under,
+};
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};
 pub use self::standing::{Standing, Summary};

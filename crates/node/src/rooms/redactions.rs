@@ -77,7 +77,8 @@ impl Order {
 pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     let is_behind = room.require_serving().is_err();
     if !is_behind && room.unjudged_redaction().is_some() {
-        let (state, restrictions) = (room.present().state()?, room.present().restrictions()?);
+        let (state, restrictions) =
+            (room.present().state()?, room.present().restrictions_for_redactions()?);
         let was_behind = room.slot::<WasBehind>().0.0;
         let by_descent = |room: &LiveRoom| Order::by_descent(room, room.unjudged_redactions());
         let mut order = if was_behind { by_descent(room) } else { Order::Arrival };
@@ -188,6 +189,22 @@ pub(crate) fn reaches_under(
     Ok(reaches)
 }
 
+/// The kicks and bans of their senders that limit some redactions, whether or not the state has them.
+pub(crate) fn limiting_removals(
+    room: &mut LiveRoom,
+    redactions: BTreeSet<Position>,
+) -> Result<BTreeSet<EventId>, JobError> {
+    let mut removals = BTreeSet::new();
+    for redactions in Vec::from_iter(redactions).chunks(ORDERED_AT_ONCE) {
+        let order = Order::by_descent(room, redactions.iter().copied());
+        for &event in redactions {
+            let limit = room.present().limiting_removal(event, |it| !order.is_after(it, event))?;
+            removals.extend(limit.map(|(removal, _)| room.id_at(removal)));
+        }
+    }
+    Ok(removals)
+}
+
 /// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
@@ -196,14 +213,14 @@ pub(crate) fn reaches_under(
 fn reach_of(
     room: &mut LiveRoom,
     position: Position,
-    (state, restrictions): (StateId, &[EventId]),
+    (state, restrictions): (StateId, &[Position]),
     order: &Order,
 ) -> Result<Reach, JobError> {
     let (sender, create) = (&*room.sender_at(position).to_owned(), room.event_at(Position::FIRST)?);
     let keys = [(MEMBER, sender), (POWER_LEVELS, "")];
     let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
-    let in_force = entries.iter().flatten().chain(restrictions);
-    let mut in_force = Vec::from_iter(in_force.filter_map(|id| room.position(id)));
+    let mut in_force = Vec::from_iter(entries.iter().flatten().filter_map(|id| room.position(id)));
+    in_force.extend(restrictions);
     if let Some(membership) = entries[0].and_then(|id| room.position(&id)) {
         in_force.extend(room.present().kicks_passed_over(membership)?);
     }
@@ -234,8 +251,8 @@ fn reach_of(
     if reach == Reach::Nobody {
         return Ok(reach);
     }
-    Ok(reach
-        .min(room.present().reach_after_removals(position, |it| !order.is_after(it, position))?))
+    let limit = room.present().limiting_removal(position, |it| !order.is_after(it, position))?;
+    Ok(limit.map_or(reach, |(_, limit)| reach.min(limit)))
 }
 
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
@@ -403,6 +420,49 @@ mod tests {
             Ok(room.reach_at(redaction)?)
         };
         assert_eq!(room.run(Priority::Live, job).await.unwrap(), Some(Reach::OwnServer));
+    }
+
+    /// The reach of a user whose level an admin changes on a far branch, beside what `happens` to that admin.
+    async fn reach_after_far_levels(levels: [i64; 2], happens: Template) -> Reach {
+        const USER: &str = "@user:c.example";
+        let (_folder, room, key) = open(&[]);
+        let job = move |room: &mut LiveRoom| {
+            let set = |sender, level| {
+                let users = format!(r#"{{"users":{{"{MODERATOR}":100,"{USER}":{level}}}}}"#);
+                draft(sender, POWER_LEVELS, Some(""), &users)
+            };
+            let joins = [MODERATOR, USER].map(|it| membership(it, "join"));
+            let events = opening().into_iter().chain(joins).chain([set(ADMIN, levels[0])]);
+            let fork = events.map(|it| append(room, &key, it)).last().unwrap();
+            append(room, &key, happens);
+            let crowd = (0..1100).map(|it| membership(&format!("@{it}:d.example"), "join"));
+            let head = crowd.map(|it| append(room, &key, it)).last().unwrap();
+            room.present().state()?;
+            let far = Template { prev_events: vec![fork], ..set(MODERATOR, levels[1]) };
+            let far = append(room, &key, far);
+            let redaction =
+                draft(USER, "m.room.redaction", None, &format!(r#"{{"redacts":"{fork}"}}"#));
+            let parent = if levels[0] < levels[1] { far } else { head };
+            append(room, &key, Template { prev_events: vec![parent], ..redaction });
+            judge_new(room)?;
+            assert!(!room.present().has_merged(&far)?);
+            let redaction = room.end().back(1);
+            Ok(room.reach_at(redaction)?.unwrap())
+        };
+        room.run(Priority::Live, job).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn unmerged_power_levels_count_unless_a_kicked_admin_has_backdated_them() {
+        let kick = || Template { sender: ADMIN.into(), ..membership(MODERATOR, "leave") };
+        let leave = || membership(MODERATOR, "leave");
+        let mut reaches = Vec::new();
+        for levels in [[0, 50], [50, 0]] {
+            for happens in [kick(), leave()] {
+                reaches.push(reach_after_far_levels(levels, happens).await);
+            }
+        }
+        assert_eq!(reaches, [Reach::OwnServer, Reach::Anybody, Reach::Anybody, Reach::OwnServer]);
     }
 
     #[tokio::test]

@@ -100,24 +100,78 @@ impl Present<'_> {
         Ok(kicks)
     }
 
-    /// How far a redaction may reach for the kicks and bans of its sender that `came_first`, and that
-    /// its sender has not joined after. It does not matter whether the state still has those: any
-    /// event on an old parent resets one whose sender has lost its power since.
+    /// The kick or ban of a redaction's sender that limits it most, of those that `came_first`, and how
+    /// far that lets it reach.
     ///
     /// A user whom an earlier merge has brought back may redact its own server's events. It may redact
     /// others' only if it has got that power since, for it may have caused that merge too.
-    pub(crate) fn reach_after_removals(
+    pub(crate) fn limiting_removal(
         &mut self,
         redaction: Position,
         came_first: impl Fn(Position) -> bool,
-    ) -> Result<Reach, JobError> {
-        let (room, user) = (&*self.room, self.room.sender_at(redaction).to_owned());
-        let removals = self.memory.revived_joins.restrictions_of(room, &user).iter().copied();
+    ) -> Result<Option<(Position, Reach)>, JobError> {
+        let (user, mut limit) = (self.room.sender_at(redaction).to_owned(), None);
+        for removal in self.open_removals(redaction, came_first)? {
+            if !self.was_back_before(redaction, removal)? {
+                return Ok(Some((removal, Reach::Nobody)));
+            } else if cited_reach(self.room, removal, &user)? == Reach::Anybody {
+                limit = Some((removal, Reach::OwnServer));
+            }
+        }
+        Ok(limit)
+    }
+
+    /// The unmerged restrictions that count for redactions. The replay lets pass what a kicked user has
+    /// backdated, since its merge will soon undo that. Nothing undoes the judgement of a redaction.
+    pub(crate) fn restrictions_for_redactions(&mut self) -> Result<Vec<Position>, JobError> {
+        let (view, room) = self.view()?;
+        let (mut all, mut by_membership) =
+            (view.restrictions.events().to_vec(), BTreeMap::<_, Vec<_>>::new());
+        for &event in &all {
+            let cited = room.cited_at(event, ("m.room.member", room.sender_at(event)));
+            by_membership.entry(cited).or_default().push(event);
+        }
+        let mut pairs = Vec::new();
+        for events in by_membership.into_values() {
+            let sender = self.room.sender_at(events[0]).to_owned();
+            if !self.is_joined(&sender)? {
+                for removal in self.open_removals(events[0], |_| true)? {
+                    pairs.extend(events.iter().map(|&it| [it, removal]));
+                }
+            }
+        }
+        let beside = pairs.iter().zip(self.room.precede(&pairs)).filter(|it| !it.1);
+        let backdated = BTreeSet::from_iter(beside.map(|([event, _], _)| *event));
+        if !backdated.is_empty() {
+            // What passes only with their help goes too.
+            let (view, room) = self.view()?;
+            let mut passing = |events: &[Position]| {
+                let replayed = room.replay(view.state, events, |it| view.merged.contains(it));
+                BTreeSet::from_iter(replayed.events().iter().copied())
+            };
+            let with_help = passing(&all);
+            all.retain(|it| !backdated.contains(it));
+            let helped = &with_help - &passing(&all);
+            all.retain(|it| !helped.contains(it));
+        }
+        Ok(all)
+    }
+
+    /// The kicks and bans of an event's sender that `came_first`, and that the join behind the event does
+    /// not follow. It does not matter whether the state still has those: any event on an old parent resets
+    /// one whose sender has lost its power since.
+    fn open_removals(
+        &mut self,
+        event: Position,
+        came_first: impl Fn(Position) -> bool,
+    ) -> Result<Vec<Position>, JobError> {
+        let (room, user) = (&*self.room, self.room.sender_at(event));
+        let removals = self.memory.revived_joins.restrictions_of(room, user).iter().copied();
         let removals = Vec::from_iter(removals.filter(|&it| came_first(it)));
         if removals.is_empty() {
-            return Ok(Reach::Anybody);
+            return Ok(removals);
         }
-        let join = room.joins_behind(&[redaction])[0];
+        let join = room.joins_behind(&[event])[0];
         let removals = self.outside_line(join, removals);
         // An unban stands for its ban.
         let first = |it| self.room.first_membership(it, |it| it != Membership::Join).unwrap_or(it);
@@ -125,26 +179,16 @@ impl Present<'_> {
         // Nothing shows whether a join follows a removal behind a gap.
         let open = (removals.into_iter().zip(self.room.precede(&pairs)))
             .filter(|&(it, is_over)| !is_over && !self.room.is_outlier_at(it));
-        let (open, mut reach) = (open.map(|it| it.0).collect(), Reach::Anybody);
+        let open = open.map(|it| it.0).collect();
         let mut removals = self.without_backdated(open)?;
         removals.sort_unstable_by_key(|&it| self.room.id_at(it));
-        for removal in removals.into_iter().take(MAX_PASSED_OVER) {
-            if !self.was_back_before(redaction, removal, join)? {
-                return Ok(Reach::Nobody);
-            } else if cited_reach(self.room, removal, &user)? == Reach::Anybody {
-                reach = Reach::OwnServer;
-            }
-        }
-        Ok(reach)
+        removals.truncate(MAX_PASSED_OVER);
+        Ok(removals)
     }
 
     /// Whether a parent of `event` descends from a user's `removal`, and yet has that user joined.
-    fn was_back_before(
-        &mut self,
-        event: Position,
-        removal: Position,
-        join: Position,
-    ) -> Result<bool, JobError> {
+    fn was_back_before(&mut self, event: Position, removal: Position) -> Result<bool, JobError> {
+        let join = self.room.joins_behind(&[event])[0];
         let pairs = Vec::from_iter(self.room.prev_events_at(event).map(|it| [removal, it]));
         for ([_, parent], _) in pairs.iter().zip(self.room.precede(&pairs)).filter(|it| it.1) {
             let entry = entry_after(self.room, *parent, join)?;

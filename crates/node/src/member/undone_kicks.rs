@@ -1,0 +1,215 @@
+//! Kicks and bans of moderators that a state reset may have undone. No state shows them, and no proof
+//! shows that there is none. So a member keeps those that it has seen, and asks a resident for others.
+//!
+//! Nobody's word puts a redaction in doubt. That takes a proven kick of its sender, with no proof that
+//! the sender has joined since, or that the redaction came first.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+
+use roomstate_certificate::frame::{Frame, SealedEvent};
+use roomstate_certificate::{At, Hash};
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::ClientError;
+use roomstate_protocol::feed::wire::MAX_JUDGED;
+
+use super::entries::entry_of;
+use super::paging::Wanted;
+use super::progress::KICKS;
+use super::residents::Miss;
+use super::{Inner, Member, MemberError};
+use crate::rooms::{Levels, membership_of, restricts};
+
+const MEMBER: &str = "m.room.member";
+/// How many of a user's memberships are proven in the search for a kick. Each takes two requests.
+const MOST_MEMBERSHIPS: usize = 16;
+/// How many events one search of the timeline reads.
+const MOST_SEARCHED: usize = 4096;
+/// From how many kicks of one user it is searched.
+const MOST_KICKS: usize = 8;
+const MAX_ANSWER_BYTES: usize = 64 * MAX_JUDGED;
+
+impl Member {
+    /// Stores a frame's kicks and bans, but for those that its power levels show to be of no
+    /// moderator, or backdated. If we `had_levels` before the frame, they descend from none of it.
+    pub(super) async fn note_kicks(
+        &self,
+        frame: &Frame,
+        had_levels: bool,
+    ) -> Result<(), MemberError> {
+        let known = self.known_entry("m.room.power_levels", "");
+        let current = known.filter(|it| Some(it.id()) == frame.power_levels);
+        let levels = Levels { levels: current.as_ref(), create: &self.create };
+        let row = |SealedEvent { pdu, is_shown, .. }: &SealedEvent| {
+            let user = kicked_user(pdu).filter(|_| *is_shown)?;
+            let is_harmless = current.as_ref().is_some_and(|it| {
+                pdu.auth_events().contains(&it.id()) && !self.may_redact_others(Some(it), user)
+                    || had_levels && !levels.outranks(pdu.sender(), user)
+            });
+            (!is_harmless).then(|| self.kick_key(user, pdu.id().as_bytes()))
+        };
+        let rows = Vec::from_iter(frame.events.iter().filter_map(row));
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.write(move |_, database, _| {
+            rows.iter().try_for_each(|it| database.put(KICKS, it, &[]))
+        })
+        .await
+    }
+
+    /// Those of a frame's `redactions` that may evade a kick or ban of their senders.
+    pub(super) async fn in_doubt(
+        &self,
+        state: (&At, Hash),
+        frame: &Frame,
+        redactions: Vec<&SealedEvent>,
+    ) -> Result<Vec<SealedEvent>, MemberError> {
+        let (mut named, mut doubtful) = (Vec::new(), Vec::new());
+        for redactions in redactions.chunks(MAX_JUDGED) {
+            let ask = |resident| self.kicks_named_by(resident, frame, redactions);
+            named.extend(self.ask_residents(&[], ask).await?.1);
+        }
+        let mut by_membership = BTreeMap::<_, Vec<_>>::new();
+        for it in redactions {
+            by_membership.entry((it.pdu.sender(), it.pdu.auth_events())).or_default().push(it);
+        }
+        for ((user, _), redactions) in by_membership {
+            let named = named.iter().filter(|it| kicked_user(it) == Some(user)).map(Pdu::id);
+            let kicks = self.open_kicks(state, frame, redactions[0], named.collect()).await?;
+            let mut earlier = BTreeSet::from_iter(redactions.iter().map(|it| it.pdu.id()));
+            earlier.retain(|_| kicks.len() <= MOST_KICKS);
+            for kick in kicks.into_iter().take(MOST_KICKS) {
+                earlier = self.known_ancestors(frame, kick, earlier).await?;
+            }
+            let others = redactions.into_iter().filter(|it| !earlier.contains(&it.pdu.id()));
+            doubtful.extend(others.cloned());
+        }
+        Ok(doubtful)
+    }
+
+    /// The kicks and bans that one resident holds against some redactions, proven.
+    async fn kicks_named_by(
+        &self,
+        resident: ServerName,
+        frame: &Frame,
+        redactions: &[&SealedEvent],
+    ) -> Result<Vec<Pdu>, Miss> {
+        let ids = Vec::from_iter(redactions.iter().map(|it| it.pdu.id()));
+        let request = self.post(&resident, "kicks", &ids).max_response_bytes(MAX_ANSWER_BYTES);
+        let named: BTreeSet<EventId> = match request.send().await {
+            // It runs an earlier version.
+            Err(ClientError::Refused(it)) if it.errcode == "M_UNRECOGNIZED" => BTreeSet::new(),
+            response => response?.json().await?,
+        };
+        let mut kicks = Vec::new();
+        for id in named {
+            let kick = match frame.events.iter().find(|it| it.pdu.id() == id) {
+                Some(kick) => kick.clone(),
+                None => self.event(id).await?,
+            };
+            let user = kicked_user(&kick.pdu).filter(|_| kick.record.accepted);
+            if !redactions.iter().any(|it| Some(it.pdu.sender()) == user) {
+                return Err("it has named an event that removes none of these senders".into());
+            }
+            kicks.push(kick.pdu);
+        }
+        Ok(kicks)
+    }
+
+    /// The stored and the named `kicks` of a redaction's sender, but for those that its join is proven
+    /// to follow. Those are forgotten.
+    async fn open_kicks(
+        &self,
+        state: (&At, Hash),
+        frame: &Frame,
+        redaction: &SealedEvent,
+        mut kicks: BTreeSet<EventId>,
+    ) -> Result<BTreeSet<EventId>, MemberError> {
+        let user = redaction.pdu.sender();
+        let (first, end) = (self.kick_key(user, &[]), self.kick_key(user, &[u8::MAX; 33]));
+        let reading = self.read(move |_, database, _| {
+            database.each_in(KICKS, &first[..]..&end[..], |key, _| {
+                kicks.extend(key.last_chunk().copied().map(EventId::from_bytes));
+            })?;
+            Ok(kicks)
+        });
+        let kicks = reading.await?;
+        let (mut open, mut event) = (kicks.clone(), redaction.clone());
+        for _ in 0..MOST_MEMBERSHIPS {
+            if open.is_empty() {
+                break;
+            }
+            // The history visibility may hide an old state from us.
+            let Ok(Some(earlier)) = self.membership_before(state, &event, user).await else {
+                break;
+            };
+            open.remove(&earlier.pdu.id());
+            let is_join = |it: &SealedEvent| membership_of(&it.pdu).as_deref() == Some("join");
+            if is_join(&event) && !is_join(&earlier) {
+                open = &open - &self.known_ancestors(frame, event.pdu.id(), open.clone()).await?;
+            }
+            event = earlier;
+        }
+        for kick in &kicks - &open {
+            let key = self.kick_key(user, kick.as_bytes());
+            self.write(move |_, database, _| database.delete(KICKS, &key)).await?;
+        }
+        Ok(open)
+    }
+
+    /// A user's entry in the state before an event, if the event cites it.
+    async fn membership_before(
+        &self,
+        (at, state_hash): (&At, Hash),
+        SealedEvent { record, .. }: &SealedEvent,
+        user: &str,
+    ) -> Result<Option<SealedEvent>, MemberError> {
+        let (before, key) = (At::Event(record.id), [(MEMBER.into(), user.into())]);
+        let entry = self.proven_entries(&before, record.before.state, &key).await?.pop();
+        let link = entry.and_then(|entry| record.auth.iter().find(|it| it.id == entry.id()));
+        let Some(&link) = link else { return Ok(None) };
+        let wanted = Wanted { from: &[link], held: &[], limit: 1, at, state_hash };
+        Ok(self.page(wanted).await?.events.pop())
+    }
+
+    /// Those of the `events` that the frame and the timeline show to be ancestors of `newer`.
+    async fn known_ancestors(
+        &self,
+        frame: &Frame,
+        newer: EventId,
+        events: BTreeSet<EventId>,
+    ) -> Result<BTreeSet<EventId>, MemberError> {
+        let in_frame = frame.events.iter().map(|it| (it.pdu.id(), it.pdu.clone()));
+        let mut in_frame = HashMap::<_, _>::from_iter(in_frame);
+        self.read(move |member, database, _| {
+            let (mut unvisited, mut seen) = (VecDeque::from([newer]), HashSet::new());
+            let mut found = BTreeSet::new();
+            while found.len() < events.len()
+                && seen.len() < MOST_SEARCHED
+                && let Some(id) = unvisited.pop_front()
+            {
+                let event = match in_frame.remove(&id) {
+                    None => entry_of(member, database, &id)?.map(|(_, it)| it.event.pdu),
+                    event => event,
+                };
+                for &parent in event.iter().flat_map(Pdu::prev_events) {
+                    unvisited.extend(seen.insert(parent).then_some(parent));
+                    found.extend(events.get(&parent));
+                }
+            }
+            Ok(found)
+        })
+        .await
+    }
+}
+
+impl Inner {
+    fn kick_key(&self, user: &str, kick: &[u8]) -> Vec<u8> {
+        self.tables.key([&Hash::of(&[user.as_bytes()]).0[..], kick].concat())
+    }
+}
+
+/// The user whom an event kicks, bans or unbans.
+fn kicked_user(event: &Pdu) -> Option<&str> {
+    event.state_key().filter(|_| event.event_type() == MEMBER && restricts(event))
+}
