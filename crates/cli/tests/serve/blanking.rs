@@ -1,12 +1,20 @@
 //! A copy without content is marked, and is fetched whole from somebody else.
 
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use parking_lot::Mutex;
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::{At, RoomRef};
 use roomstate_event::codec::Write;
 use roomstate_event::{EventId, Pdu};
+use roomstate_federation::Signed;
+use roomstate_node::sync::chunk::Packer;
+use roomstate_node::sync::{Heads, LogSummary};
 use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::ChunksRequest;
 use serde_json::{Value, json};
@@ -16,7 +24,7 @@ use crate::federating::import;
 use crate::harness::{BINARY, Node, eventually};
 use crate::members::Reader;
 use crate::rogue::{Cast, Rogue, room_of};
-use crate::scene::{Scene, Sketch};
+use crate::scene::{MEMBER, Player, Scene, Sketch};
 use crate::unmerged::join_as_member;
 
 const ENCRYPTION: &str = "m.room.encryption";
@@ -126,6 +134,56 @@ fn hidden_history_does_not_keep_a_blank_message_from_being_fetched() {
     scene.converge();
     scene.residents[0].save(&events);
     eventually(|| ids.iter().all(|id| is_whole(&scene.residents[1], &scene, *id)));
+}
+
+/// Gives the first resident a new state entry without its content, and returns the whole one.
+fn add_blank_entry(scene: &Scene, player: &Player) -> Pdu {
+    let mut sketch = scene.sketch(0);
+    let content = json!({"membership": "join", "displayname": "Eve"});
+    sketch.write(player, &[sketch.head()], (MEMBER, Some(&player.user)), content);
+    let whole = sketch.take_unsent().remove(0);
+    import(&scene.residents[0], &[whole.redacted()]);
+    whole
+}
+
+#[test]
+fn a_server_that_never_gives_its_state_keeps_no_resident_from_being_asked_for_content() {
+    let (scene, askers) = (Scene::new(2), Arc::new(Mutex::new(Vec::new())));
+    let noted = askers.clone();
+    let hang = async move |request: Signed| {
+        noted.lock().push(request.origin.to_string());
+        std::future::pending::<()>().await
+    };
+    let silent =
+        scene.add_synapse(Router::new().route("/_matrix/federation/v1/state/{room}", get(hang)));
+    let whole = add_blank_entry(&scene, &silent);
+    eventually(|| askers.lock().contains(&scene.residents[1].name));
+    scene.residents[0].save(std::slice::from_ref(&whole));
+    eventually(|| is_whole(&scene.residents[1], &scene, whole.id()));
+}
+
+#[test]
+fn a_resident_that_has_restarted_is_asked_for_content_between_the_rounds() {
+    let scene = Scene::new(1);
+    let epochs: [fn() -> u32; 2] = [|| 1, rand::random];
+    let [(player, steady), (_player, restarting)] = epochs.map(|epoch| {
+        let heads = async move || {
+            let log = LogSummary { epoch: epoch(), ..LogSummary::default() };
+            Json(Heads { caught_up: true, log, ..Heads::default() })
+        };
+        let requests = Arc::new(AtomicUsize::new(0));
+        let counted = requests.clone();
+        let packed = async move || {
+            counted.fetch_add(1, Ordering::Relaxed);
+            Packer::default().finish()
+        };
+        let routes = Router::new()
+            .route("/_roomstate/v1/rooms/{room}/heads", get(heads))
+            .route("/_roomstate/v1/rooms/{room}/packed", post(packed));
+        (scene.add_synapse(routes), requests)
+    });
+    add_blank_entry(&scene, &player);
+    eventually(|| restarting.load(Ordering::Relaxed) > steady.load(Ordering::Relaxed) + 3);
 }
 
 #[test]

@@ -94,7 +94,11 @@ impl Driver {
                 self.remember(report).await;
                 self.hear_witness(report).await;
             }
+            let has_synced = matches!(input, Some(Input::Synced(_)));
             input.into_iter().for_each(|input| sync.machine.lock().handle(now(), input));
+            if has_synced {
+                sync.synced.notify_one();
+            }
         }
     }
 

@@ -165,14 +165,6 @@ async fn fetch_ancestors(syncing: Syncing, sync: Arc<RoomSync>, holder: Holder) 
     any(Inserted::Resolved) || any(Inserted::Waiting)
 }
 
-/// Some residents, and then the Matrix servers that have lately been of use.
-pub(super) fn holders(sync: &RoomSync) -> Vec<Holder> {
-    let mut holders =
-        Vec::from_iter(sync.residents(MAX_HOLDERS).into_iter().map(Holder::Roomstate));
-    holders.extend(sync.matrix_holders.names.lock().iter().cloned().map(Holder::Matrix));
-    holders
-}
-
 /// The missing events to ask a server for. Those that its own events wait for come first. It may be
 /// waiting for those itself, so they leave half of the request to the others.
 ///
@@ -254,7 +246,10 @@ pub(super) async fn fetch(
 
 /// Asks a roomstate server for some events, and offers them to the room.
 pub(super) async fn fetch_by_id(remote: Remote<'_>, ids: &[EventId]) -> Outcomes {
-    let events = remote.packed(ids, TIMERS.sync.sync_request).await.unwrap_or_default();
+    let events = remote.packed(ids, TIMERS.sync.sync_request).await.unwrap_or_else(|error| {
+        tracing::debug!(remote = remote.name, %error, "cannot fetch events by ID");
+        Vec::new()
+    });
     let source = Source::Fetched(remote.name.into());
     remote.syncing.host().submit(source, Priority::Live, events).await.unwrap_or_default()
 }

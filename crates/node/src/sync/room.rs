@@ -26,6 +26,8 @@ pub struct RoomSync {
     pub(super) gossip: Mutex<Option<Gossip>>,
     pub(super) matrix_holders: MatrixHolders,
     pub(super) wake: Notify,
+    /// Tells one listener that the machine has recorded a sync.
+    pub(super) synced: Notify,
     /// The serial number of the newest known loss that the room has caught up after.
     pub(super) recovered: AtomicU64,
     /// Whether the machine has been told what the room waits for. That follows the room's loading.
@@ -58,6 +60,7 @@ impl RoomSync {
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
             wake: Notify::new(),
+            synced: Notify::new(),
             recovered: AtomicU64::new(recovered),
             has_begun: AtomicBool::new(false),
         }
