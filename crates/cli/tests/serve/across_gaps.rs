@@ -75,6 +75,29 @@ fn a_flawed_event_that_nothing_follows_is_taken_on_the_source_s_word() {
 }
 
 #[test]
+fn an_export_counts_all_its_assumed_events_while_more_are_coming() {
+    let (node, source) = node_and_source(true);
+    source.make(Flaw::Purged);
+    let (room_id, last) = (&source.room_id, source.say_to(&node));
+    eventually(|| node.state_at(&last).json["status"] == "assumed");
+    source.assert_followed_by(&node, "a purge");
+    let uncounted = || {
+        let reply = node.get(&room_path(room_id, "export"));
+        let counted: isize = reply.waiting.unwrap().to_str().unwrap().parse().unwrap();
+        String::from_utf8(reply.bytes).unwrap().lines().count() as isize - counted
+    };
+    let at_rest = uncounted();
+    std::thread::scope(|scope| {
+        let talk = || (0..200).for_each(|_| assert_eq!(say(&node, room_id)["assumed"], true));
+        let talkers = [(); 4].map(|()| scope.spawn(talk));
+        while !talkers.iter().all(|it| it.is_finished()) {
+            assert!(uncounted() <= at_rest);
+        }
+    });
+    assert_eq!(uncounted(), at_rest);
+}
+
+#[test]
 fn a_gap_that_the_source_can_fill_is_filled() {
     let mut source = Source::new();
     let node = naming(Node::new(), &source.server.name);

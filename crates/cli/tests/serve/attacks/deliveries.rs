@@ -307,11 +307,14 @@ fn thousands_of_invented_ancestors_do_not_keep_an_honest_server_s_gap_open() {
         let parent = EventId::from_bytes(rand::random());
         hostile.attacker.message(&[parent], &hostile.join, 0)
     };
-    leave_waiting(
-        &hostile.attacker.server,
-        &scene.residents[0],
-        &Vec::from_iter((0..5000).map(invented)),
-    );
+    // Most are not acknowledged, and so expire. Asking about each could take a busy machine that long.
+    for count in (50..=5000).step_by(50) {
+        let (node, part) = (&scene.residents[0], Vec::from_iter((0..50).map(invented)));
+        eventually(|| {
+            let _ = send(&hostile.attacker.server, node, &part);
+            node.get(&scene.path("state")).json["waiting"] == count
+        });
+    }
     for restarts in [false, true] {
         if restarts {
             scene.restart_all();
