@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use tokio_util::sync::CancellationToken;
 
 /// Asks the server to stop, and lets tasks wait for that.
@@ -29,6 +30,10 @@ impl Stop {
 
     /// Runs a task until it ends or the server stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_boxed(Box::pin(task));
+    }
+
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(self.token.clone().run_until_cancelled_owned(task));
     }
 

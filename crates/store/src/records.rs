@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::Database;
@@ -50,23 +50,32 @@ impl Records {
     ///
     /// After an error the server has to stop. If it was damage, the next start repairs it.
     pub fn transact<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
+        let (mut database, newest) = self.begin()?;
+        let value = work(&mut database).inspect_err(|error| (self.0.on_failure)(error))?;
+        self.commit(&mut database, newest).map(|()| value)
+    }
+
+    /// Writes the rows that were put soon, and returns the newest one's number too.
+    fn begin(&self) -> io::Result<(MutexGuard<'_, Database>, u64)> {
         let mut database = self.0.database.lock();
         let (rows, newest) = {
             let pending = self.0.pending.lock();
             (pending.rows.clone(), pending.newest)
         };
-        let put =
-            rows.iter().try_for_each(|((table, key), (_, value))| database.put(table, key, value));
-        let value = put
-            .and_then(|()| work(&mut database))
-            .and_then(|value| database.commit().map(|()| value))
+        rows.iter()
+            .try_for_each(|((table, key), (_, value))| database.put(table, key, value))
             .inspect_err(|error| (self.0.on_failure)(error))?;
+        Ok((database, newest))
+    }
+
+    fn commit(&self, database: &mut Database, newest: u64) -> io::Result<()> {
+        database.commit().inspect_err(|error| (self.0.on_failure)(error))?;
         let mut pending = self.0.pending.lock();
         pending.rows.retain(|_, (number, _)| *number > newest);
         pending.saved = newest;
         drop(pending);
         self.0.rows_to_copy.send_if_modified(|()| std::mem::take(&mut database.has_rows_to_copy));
-        Ok(value)
+        Ok(())
     }
 
     /// Changes whenever one of our own [copied](crate::copied) rows has.

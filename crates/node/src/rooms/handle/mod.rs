@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::TryFutureExt;
+use futures::future::BoxFuture;
 use parking_lot::{Condvar, Mutex};
 use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
@@ -34,6 +36,7 @@ use super::live::LastingMemory;
 use super::standing::{Standing, Summary};
 use super::{Context, LiveRoom, Priority, Published};
 use crate::JobError;
+use crate::blocking::Erased;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
 
@@ -46,6 +49,24 @@ const MAX_RECALL_JOBS: usize = 8;
 /// from being unloaded.
 #[derive(Clone)]
 pub struct RoomHandle(Arc<Shared>, Option<Arc<Hold>>);
+
+/// A job of any type. There are hundreds, and a generic or unboxed future would be compiled into each caller.
+struct AnyJob {
+    name: &'static str,
+    job: Box<AnyWork>,
+}
+
+type AnyWork = dyn FnOnce(&mut LiveRoom) -> Result<Erased, JobError> + Send;
+type AnyResult<'a> = BoxFuture<'a, Result<Erased, JobError>>;
+
+impl AnyJob {
+    fn new<T: Send + 'static>(
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Self {
+        let name = std::any::type_name_of_val(&job);
+        Self { name, job: Box::new(move |room| job(room).map(Erased::new)) }
+    }
+}
 
 pub(super) struct Shared {
     pub context: Arc<Context>,
@@ -352,29 +373,34 @@ impl RoomHandle {
     /// The result comes back only once everything that the job wrote or could have seen is
     /// durable. A job whose caller has gone by the time that its turn comes is skipped. In a
     /// handler of a federation request, the job runs [as](Self::run_as) that request's [`caller`].
-    pub async fn run<T: Send + 'static>(
+    pub fn run<T: Send + 'static>(
         &self,
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, JobError> {
-        if let Some(sender) = caller() {
-            return self.run_as(sender, priority, job).await;
-        }
-        self.check_queue(priority, None)?;
-        self.run_admitted_as(None, priority, 1, job).await
+    ) -> impl Future<Output = Result<T, JobError>> + Send {
+        self.admit(None, priority, AnyJob::new(job)).map_ok(Erased::restore)
     }
 
     /// Like [`run`](Self::run), at a remote server's expense. The job waits behind those of senders
     /// that have used less, and is refused with 429 while the sender is over its budget.
-    pub async fn run_as<T: Send + 'static>(
+    pub fn run_as<T: Send + 'static>(
         &self,
         sender: Sender,
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, JobError> {
-        self.0.context.check_budget_for(priority, &sender)?;
-        self.check_queue(priority, Some(&sender))?;
-        self.run_admitted_as(Some(sender), priority, 1, job).await
+    ) -> impl Future<Output = Result<T, JobError>> + Send {
+        self.admit(Some(sender), priority, AnyJob::new(job)).map_ok(Erased::restore)
+    }
+
+    fn admit(&self, sender: Option<Sender>, priority: Priority, job: AnyJob) -> AnyResult<'_> {
+        Box::pin(async move {
+            let sender = sender.or_else(caller);
+            if let Some(sender) = &sender {
+                self.0.context.check_budget_for(priority, sender)?;
+            }
+            self.check_queue(priority, sender.as_ref())?;
+            self.submit(sender, priority, 1, job).await
+        })
     }
 
     /// Like [`run`](Self::run), on behalf of a remote server, which must be allowed to read the
@@ -463,19 +489,38 @@ impl RoomHandle {
     }
 
     /// Like [`run_admitted`](Self::run_admitted), and at the expense of `sender`, if there is one.
-    pub(crate) async fn run_admitted_as<T: Send + 'static>(
+    pub(crate) fn run_admitted_as<T: Send + 'static>(
         &self,
         sender: Option<Sender>,
         priority: Priority,
         weight: usize,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, JobError> {
+    ) -> impl Future<Output = Result<T, JobError>> + Send {
+        self.submit_boxed(sender, priority, weight, AnyJob::new(job)).map_ok(Erased::restore)
+    }
+
+    fn submit_boxed(
+        &self,
+        sender: Option<Sender>,
+        priority: Priority,
+        weight: usize,
+        job: AnyJob,
+    ) -> AnyResult<'_> {
+        Box::pin(self.submit(sender, priority, weight, job))
+    }
+
+    async fn submit(
+        &self,
+        sender: Option<Sender>,
+        priority: Priority,
+        weight: usize,
+        AnyJob { name, job }: AnyJob,
+    ) -> Result<Erased, JobError> {
         let sender = sender.filter(|it| !self.0.context.is_replica(&it.name));
         let hold = self.0.holds.take();
         self.open_for_job().await?;
         let ticket = Ticket { priority, weight, sender: sender.clone(), arrived: now().time };
         let (answer, receiver) = oneshot::channel();
-        let name = std::any::type_name_of_val(&job);
         let work = Box::new(move |room: &mut LiveRoom| -> Reply {
             if answer.is_closed() {
                 return Box::new(|| ());

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
 use tokio_util::sync::CancellationToken;
@@ -128,6 +129,10 @@ impl RoomHandle {
         tasks: CancellationToken,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
+        self.spawn_boxed(tasks, Box::pin(task));
+    }
+
+    fn spawn_boxed(&self, tasks: CancellationToken, task: BoxFuture<'static, ()>) {
         tokio::spawn(self.track(until_cancelled(tasks, task)));
     }
 
