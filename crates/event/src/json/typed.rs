@@ -3,9 +3,11 @@
 //! This walks only the arrays and objects that the type asks for. `serde_json` reads the strings
 //! and numbers, and finds the end of what is passed over, at any depth and without recursion.
 
+use std::borrow::Cow;
+
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Error as _, Visitor};
-use serde_json::{Error, Result};
+use serde_json::{Error, Number, Result};
 
 use super::MAX_ENVELOPE_NESTING;
 use super::raw::{RAW, Raw};
@@ -67,6 +69,15 @@ impl<'de> Reader<'de> {
         Ok(value)
     }
 
+    fn take_string(&mut self) -> Result<Cow<'de, str>> {
+        let quoted = self.take_value()?;
+        if quoted.contains('\\') {
+            serde_json::from_str(quoted).map(Cow::Owned)
+        } else {
+            Ok(Cow::Borrowed(&quoted[1..quoted.len() - 1]))
+        }
+    }
+
     /// Has `visit` read the items of the array or object that comes next.
     fn enter<T>(
         &mut self,
@@ -91,7 +102,16 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
         match self.peek() {
             Some(b'[') => self.enter(*b"[]", |items| visitor.visit_seq(items)),
             Some(b'{') => self.enter(*b"{}", |items| visitor.visit_map(items)),
-            _ => serde_json::Deserializer::from_str(self.take_value()?).deserialize_any(visitor),
+            // Given the visitor, `serde_json` would compile a second reader of every struct.
+            Some(b'"') => match self.take_string()? {
+                Cow::Borrowed(text) => visitor.visit_borrowed_str(text),
+                Cow::Owned(text) => visitor.visit_str(&text),
+            },
+            _ => match self.take_value()? {
+                "null" => visitor.visit_unit(),
+                word @ ("true" | "false") => visitor.visit_bool(word == "true"),
+                number => number.parse::<Number>()?.deserialize_any(visitor),
+            },
         }
     }
 
