@@ -30,8 +30,36 @@ A member has no log to search. The first design (`7891487b`) deleted its own rul
 - A member that reached too few witnesses stood still after a moderator's redaction.
 - The resident's judge believed power levels that a banned admin had backdated, since they built on those in force. The member's own rule did not. That fault was old on residents, and is fixed too.
 
-So a member keeps its own rule, and the witnesses' word can only lessen a reach. It asks them only about moderators whose kick or ban it has seen since it started, among the last 1,024.
-It still obeys the backdated redaction after a restart, or if it gets that before the removal, as in a gap. Closing that needs a proof that a removal is absent, which no frame can carry.
+So a member keeps its own rule, and the witnesses' word can only lessen a reach. The second design (`7cdfb07e`) asked them about every moderator among the last 1,024 users whom the member had seen removed since its start.
+That was too much and too little. Witnesses could silence a moderator who had long been back, and a restart or a gap got the backdated redaction obeyed.
+
+No proof shows that there is no kick. But one that exists can be proven, and so can a join after it. So the third design asks for evidence, and not for a verdict:
+
+1. The member stores the kicks that it sees, and asks one resident to name any other. A named kick counts only with its seal.
+2. A kick is over if it is in the line of the sender's memberships, each proven from the state before the next. So it is if the timeline leads from a new join to it, or from it to the redaction.
+3. Only a kick that stays open goes to the witnesses, since it may be backdated itself.
+
+It costs one request for each frame with a moderator's redaction, and a row for each kick. A creator of version 12 costs nothing. These were dropped by reasoning, but for the last:
+
+| Option | Why not |
+|---|---|
+| Erase only once the gaps are filled | Filling needs the witnesses, so absent ones would hold back every redaction. A kick from before the join stays unseen |
+| Hide the target first, and erase it on more evidence | The later decision needs the same evidence, and every reader needs a second kind of copy |
+| Let an open kick decide, without witnesses | Any former moderator could silence a moderator with a backdated kick |
+| Follow the memberships by `auth_events` alone | A user who is back by a reset can cite its kick in a change of profile |
+| Store only the kicks of moderators | A tester demoted the user before the kick, and gave the power back afterwards. One lying resident then got the target erased |
+
+### What remains
+
+- A member that lacks the kick obeys the redaction if the resident that it asks hides that kick. Asking the witnesses too would make every moderator depend on them.
+- A member asks nothing about a redaction that reaches only its own server. One earlier message gives its sender that reach on residents too, and asking would let witnesses keep an honest user from taking back its words.
+- The proofs end after 16 memberships and 4,096 events. A kick beyond both stays open.
+
+## Far branches
+
+The replay of unmerged restrictions excuses a sender who is out, since a moderator may ban and then leave. So a kicked admin's backdated power levels are in force until their branch is merged.
+On real servers they made a plain user's redaction erase the owner's message, and a moderator's redaction erase nothing. A merge undoes neither.
+The judge now leaves out the restrictions that evade their sender's kick, by the same search as for redactions, and those that pass only with their help. The replay itself is unchanged, since all its other effects end with the merge.
 
 ## Three faults of timing
 

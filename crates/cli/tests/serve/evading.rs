@@ -86,6 +86,28 @@ fn a_ban_on_a_far_branch_hides_the_messages_that_it_does_not_descend_from() {
 }
 
 #[test]
+fn far_power_levels_decide_a_redaction_unless_a_kicked_admin_has_backdated_them() {
+    let is_obeyed = |(before, after, is_kicked)| {
+        let scene = Scene::new(1);
+        let [admin, player] = [(); 2].map(|()| scene.add_player());
+        let users = |level: u8| json!({&admin.user: 100, &player.user: level});
+        let (said, fork) = (scene.say(0), scene.set_power(0, users(before)));
+        let last = if is_kicked { silence(&scene, &admin, true) } else { fork };
+        let mut sketch = scene.sketch(0);
+        let head = sketch.messages(&player, last, MANY);
+        scene.deliver(0, &mut sketch);
+        let far =
+            sketch.write(&admin, &[fork], (POWER_LEVELS, Some("")), json!({"users": users(after)}));
+        let parent = if before < after { far } else { head };
+        sketch.write(&player, &[parent], ("m.room.redaction", None), json!({"redacts": said}));
+        scene.deliver(0, &mut sketch);
+        scene.residents[0].get(&scene.path(&format!("events/{said}"))).json["content"] == json!({})
+    };
+    let cases = [(0, 50, true), (50, 0, true), (0, 50, false), (50, 0, false)];
+    assert_eq!(cases.map(is_obeyed), [false, true, true, false]);
+}
+
+#[test]
 fn a_replica_that_had_the_kick_first_obeys_a_redaction_that_the_other_has_obeyed() {
     let network = roomstate_lab::loopback::Network::new(|_, _| std::time::Duration::ZERO).unwrap();
     let [first, second] = [(); 2].map(|()| crate::federating::through(&network, Node::new()));

@@ -12,7 +12,7 @@ use crate::rogue::{Cast, room_of};
 use crate::scene::{POWER_LEVELS, Player, Scene};
 use crate::settling::not_now;
 
-/// A room with two moderators, and a member whose two witnesses can be made to lie.
+/// A room with two moderators, and a member whose two witnesses and contact can be made to lie.
 struct Stage {
     cast: Cast,
     scene: Scene,
@@ -25,11 +25,12 @@ struct Stage {
 
 impl Stage {
     fn new() -> Self {
-        let mut cast = Cast::new(room_of(20), 1, &[None, None]);
+        let mut cast = Cast::new(room_of(20), 1, &[None, None, None]);
         cast.set_state(POWER_LEVELS, json!({"users": {cast.honest[0].user("admin"): 200}}));
         let member = cast.newcomer(&[&cast.rogues[0].name, &cast.rogues[1].name], 2);
-        cast.join(&member, &[&cast.honest[0].name], "verified");
+        cast.join(&member, &[&cast.rogues[2].name], "verified");
         let scene = Scene::around(cast.honest.remove(0), &cast.room.manifest.room_id);
+        scene.set_membership(0, &scene.admin(0), "join");
         let [senior, junior] = [(); 2].map(|()| scene.add_player());
         let (reader, target) = (Reader::new(&scene.room_id), scene.say(0));
         let mut stage = Self { cast, scene, member, reader, senior, junior, target };
@@ -158,6 +159,9 @@ fn witnesses_have_no_say_on_a_kick_that_a_demoted_moderator_has_backdated() {
 #[test]
 fn a_restart_does_not_make_a_member_obey_a_kicked_moderator() {
     let mut stage = Stage::new();
+    for resident in &stage.cast.rogues {
+        resident.on("kicks", |_| async { Json(json!([])).into_response() });
+    }
     stage.kick();
     stage.set_senior_s_level(0);
     stage.settle();

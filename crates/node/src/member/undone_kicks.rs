@@ -29,23 +29,20 @@ const MOST_KICKS: usize = 8;
 const MAX_ANSWER_BYTES: usize = 64 * MAX_JUDGED;
 
 impl Member {
-    /// Stores a frame's kicks and bans, but for those that its power levels show to be of no
-    /// moderator, or backdated. If we `had_levels` before the frame, they descend from none of it.
+    /// Stores a frame's kicks and bans, whatever their users' power: a reset can undo a demotion too. If we
+    /// `had_levels` of this frame before it, a kick that those forbid is backdated.
     pub(super) async fn note_kicks(
         &self,
         frame: &Frame,
         had_levels: bool,
     ) -> Result<(), MemberError> {
         let known = self.known_entry("m.room.power_levels", "");
-        let current = known.filter(|it| Some(it.id()) == frame.power_levels);
+        let current = known.filter(|it| had_levels && Some(it.id()) == frame.power_levels);
         let levels = Levels { levels: current.as_ref(), create: &self.create };
         let row = |SealedEvent { pdu, is_shown, .. }: &SealedEvent| {
             let user = kicked_user(pdu).filter(|_| *is_shown)?;
-            let is_harmless = current.as_ref().is_some_and(|it| {
-                pdu.auth_events().contains(&it.id()) && !self.may_redact_others(Some(it), user)
-                    || had_levels && !levels.outranks(pdu.sender(), user)
-            });
-            (!is_harmless).then(|| self.kick_key(user, pdu.id().as_bytes()))
+            (current.is_none() || levels.outranks(pdu.sender(), user))
+                .then(|| self.kick_key(user, pdu.id().as_bytes()))
         };
         let rows = Vec::from_iter(frame.events.iter().filter_map(row));
         if rows.is_empty() {

@@ -422,49 +422,6 @@ mod tests {
         assert_eq!(room.run(Priority::Live, job).await.unwrap(), Some(Reach::OwnServer));
     }
 
-    /// The reach of a user whose level an admin changes on a far branch, beside what `happens` to that admin.
-    async fn reach_after_far_levels(levels: [i64; 2], happens: Template) -> Reach {
-        const USER: &str = "@user:c.example";
-        let (_folder, room, key) = open(&[]);
-        let job = move |room: &mut LiveRoom| {
-            let set = |sender, level| {
-                let users = format!(r#"{{"users":{{"{MODERATOR}":100,"{USER}":{level}}}}}"#);
-                draft(sender, POWER_LEVELS, Some(""), &users)
-            };
-            let joins = [MODERATOR, USER].map(|it| membership(it, "join"));
-            let events = opening().into_iter().chain(joins).chain([set(ADMIN, levels[0])]);
-            let fork = events.map(|it| append(room, &key, it)).last().unwrap();
-            append(room, &key, happens);
-            let crowd = (0..1100).map(|it| membership(&format!("@{it}:d.example"), "join"));
-            let head = crowd.map(|it| append(room, &key, it)).last().unwrap();
-            room.present().state()?;
-            let far = Template { prev_events: vec![fork], ..set(MODERATOR, levels[1]) };
-            let far = append(room, &key, far);
-            let redaction =
-                draft(USER, "m.room.redaction", None, &format!(r#"{{"redacts":"{fork}"}}"#));
-            let parent = if levels[0] < levels[1] { far } else { head };
-            append(room, &key, Template { prev_events: vec![parent], ..redaction });
-            judge_new(room)?;
-            assert!(!room.present().has_merged(&far)?);
-            let redaction = room.end().back(1);
-            Ok(room.reach_at(redaction)?.unwrap())
-        };
-        room.run(Priority::Live, job).await.unwrap()
-    }
-
-    #[tokio::test]
-    async fn unmerged_power_levels_count_unless_a_kicked_admin_has_backdated_them() {
-        let kick = || Template { sender: ADMIN.into(), ..membership(MODERATOR, "leave") };
-        let leave = || membership(MODERATOR, "leave");
-        let mut reaches = Vec::new();
-        for levels in [[0, 50], [50, 0]] {
-            for happens in [kick(), leave()] {
-                reaches.push(reach_after_far_levels(levels, happens).await);
-            }
-        }
-        assert_eq!(reaches, [Reach::OwnServer, Reach::Anybody, Reach::Anybody, Reach::OwnServer]);
-    }
-
     #[tokio::test]
     async fn a_moderator_whom_a_reset_has_brought_back_redacts_others_only_after_a_new_join() {
         check(Reach::OwnServer, |room, it| vec![reset(room, it)]).await;
