@@ -57,8 +57,9 @@ It costs one request for each frame with a moderator's redaction, and a row for 
 
 ## Far branches
 
-The replay of unmerged restrictions excuses a sender who is out, since a moderator may ban and then leave. So a kicked admin's backdated power levels are in force until their branch is merged.
-On real servers they made a plain user's redaction erase the owner's message, and a moderator's redaction erase nothing. A merge undoes neither.
+The replay of unmerged restrictions excuses a sender who is out, since a moderator may ban and then leave. So a kicked admin's backdated power levels pass it.
+A first test of that passed on the old code, since the current state usually overrules the replay at once. It does not if another admin's unmerged power levels win.
+Built on those, they made a plain user's redaction erase the owner's message, and a moderator's redaction erase nothing. A merge undoes neither.
 The judge now leaves out the restrictions that evade their sender's kick, by the same search as for redactions, and those that pass only with their help. The replay itself is unchanged, since all its other effects end with the merge.
 
 ## Three faults of timing

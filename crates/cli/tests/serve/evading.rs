@@ -89,15 +89,23 @@ fn a_ban_on_a_far_branch_hides_the_messages_that_it_does_not_descend_from() {
 fn far_power_levels_decide_a_redaction_unless_a_kicked_admin_has_backdated_them() {
     let is_obeyed = |(before, after, is_kicked)| {
         let scene = Scene::new(1);
-        let [admin, player] = [(); 2].map(|()| scene.add_player());
-        let users = |level: u8| json!({&admin.user: 100, &player.user: level});
+        let [admin, other, player] = [(); 3].map(|()| scene.add_player());
+        let users = |level: u8| json!({&admin.user: 100, &other.user: 100, &player.user: level});
         let (said, fork) = (scene.say(0), scene.set_power(0, users(before)));
         let last = if is_kicked { silence(&scene, &admin, true) } else { fork };
         let mut sketch = scene.sketch(0);
         let head = sketch.messages(&player, last, MANY);
         scene.deliver(0, &mut sketch);
+        // The first of these win, so the current state does not overrule the replay of the second.
         let far =
-            sketch.write(&admin, &[fork], (POWER_LEVELS, Some("")), json!({"users": users(after)}));
+            [(&other, before), (&admin, after)].iter().fold(fork, |last, &(sender, level)| {
+                sketch.write(
+                    sender,
+                    &[last],
+                    (POWER_LEVELS, Some("")),
+                    json!({"users": users(level)}),
+                )
+            });
         let parent = if before < after { far } else { head };
         sketch.write(&player, &[parent], ("m.room.redaction", None), json!({"redacts": said}));
         scene.deliver(0, &mut sketch);
