@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::stream::BoxStream;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 use roomstate_node::JobError;
-use roomstate_node::member::Member;
+use roomstate_node::member::{Member, MemberError};
 
 use crate::events::{
     EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, ShownEvent, read_entries, read_state, slices_of,
@@ -31,6 +31,8 @@ pub struct Reader {
     index: Index,
     user: String,
     extent: Extent,
+    /// A member's own events that the extent may lack.
+    unfed: Vec<Pdu>,
 }
 
 /// Which way to page.
@@ -73,7 +75,7 @@ impl Reader {
     pub(crate) async fn open(
         source: Source,
         index: Index,
-        mark: Arc<Mark>,
+        (mark, unfed): (Arc<Mark>, Vec<Pdu>),
         user: &str,
     ) -> Result<Self, JobError> {
         let name = user.to_owned();
@@ -84,7 +86,7 @@ impl Reader {
             })
         });
         let extent = seen.await?.ok_or_else(not_in_room)?;
-        Ok(Self { source, index, user: user.into(), extent })
+        Ok(Self { source, index, user: user.into(), extent, unfed })
     }
 
     /// Whether this server is a member of the room, so that residents supply what is read.
@@ -118,14 +120,21 @@ impl Reader {
                 timeline_of(view, (&extent, found), &EventFilter::default(), Some(&user)).await
             })
         });
-        let unknown = || JobError::not_found("there is no such event, or you may not see it");
-        found.await?.pop().ok_or_else(unknown)
+        let unknown = JobError::not_found("there is no such event, or you may not see it");
+        found.await?.pop().ok_or_else(|| self.unless_unfed(unknown, |it| it.id() == id))
     }
 
     /// One entry of the state.
     pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<ShownEvent>, JobError> {
         let keys = vec![(event_type.into(), key.into())];
         Ok(read_entries(&self.source, &self.extent, keys).await?.pop())
+    }
+
+    /// A refusal that rests on an entry, or a 503 if an event of this server is about to replace that.
+    pub fn refusal_by_entry(&self, event_type: &str, key: &str, refusal: JobError) -> JobError {
+        self.unless_unfed(refusal, |it| {
+            it.event_type() == event_type && it.state_key() == Some(key)
+        })
     }
 
     /// The memberships of those who have sent some events.
@@ -151,13 +160,21 @@ impl Reader {
         let check = self.source.run(move |view| {
             Box::pin(async move {
                 view.require_fit(&extent)?;
-                let sender = view.sender_of(&extent, id).await?;
-                let sender = sender.ok_or_else(|| JobError::not_found("there is no such event"))?;
-                Ok(sender == user || view.may_redact_others(&extent, &user).await?)
+                let Some(sender) = view.sender_of(&extent, id).await? else { return Ok(None) };
+                Ok(Some(sender == user || view.may_redact_others(&extent, &user).await?))
             })
         });
-        let refusal = || JobError::forbidden("you may not redact other users' events");
-        check.await?.then_some(()).ok_or_else(refusal)
+        let refusal = match check.await? {
+            Some(true) => return Ok(()),
+            Some(false) => JobError::forbidden("you may not redact other users' events"),
+            None => JobError::not_found("there is no such event"),
+        };
+        Err(self
+            .unless_unfed(refusal, |it| it.id() == id || it.event_type() == "m.room.power_levels"))
+    }
+
+    fn unless_unfed(&self, refusal: JobError, matters: impl Fn(&Pdu) -> bool) -> JobError {
+        if self.unfed.iter().any(matters) { MemberError::LacksOwnEvent.into() } else { refusal }
     }
 
     async fn entries(&self, part: Part) -> Result<Entries, JobError> {

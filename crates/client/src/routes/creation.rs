@@ -95,7 +95,7 @@ pub(super) async fn create_room(
                 failed.insert(invited.to_string(), error.message.into());
             }
         }
-        api.membership(&user, &room_id).await?;
+        api.users.settle(&room_id).await?;
         let mut answer = json!({"room_id": room_id});
         (!failed.is_empty()).then(|| answer["org.roomstate.failed_invites"] = failed.into());
         reply_json(answer)

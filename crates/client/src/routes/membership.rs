@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use roomstate_event::{RoomId, ServerName, json};
 use roomstate_federation::MatrixError;
-use roomstate_node::Draft;
+use roomstate_node::{Draft, JobError};
 use roomstate_users::Membership;
 use ruma::api::client::membership::invite_user::v3::InvitationRecipient;
 use ruma::api::client::membership::{
@@ -62,7 +62,8 @@ async fn join_through(
     via: Vec<ServerName>,
     reason: Option<String>,
 ) -> Answer {
-    let known = api.users.room_of(user, &room_id).await?;
+    // A new join may be the cure for one that the room's state lacks.
+    let known = api.users.room_of(user, &room_id).await.unwrap_or_default();
     let basis =
         match known.as_ref().and_then(|it| it.status()).filter(|it| it.unavailable.is_none()) {
             Some(status) if status.caught_up => status.join.clone(),
@@ -75,7 +76,7 @@ async fn join_through(
                 api.host.join(room_id.clone(), own_join(api, user, reason), via).await?
             }
         };
-    api.membership(user, &room_id).await?;
+    api.users.settle(&room_id).await?;
     reply_json(json!({"room_id": room_id, "org.roomstate.join": basis}))
 }
 
@@ -198,12 +199,14 @@ impl Change {
         let (room_id, target) = (RoomId::from(self.room_id.as_str()), self.target.as_str());
         api.require_joined(user, &room_id).await?;
         if let Some((allowed, otherwise)) = only_from {
-            let entry = api.reader(user, &room_id).await?.entry(MEMBER, target).await?;
+            let reader = api.reader(user, &room_id).await?;
+            let entry = reader.entry(MEMBER, target).await?;
             let current = entry
                 .as_ref()
                 .and_then(|it| json::string(json::get(it.pdu.content(), "membership")?));
             if !current.is_some_and(|it| allowed.contains(&&*it)) {
-                return Err(MatrixError::forbidden(format!("{target} {otherwise}")));
+                let refusal = JobError::forbidden(format!("{target} {otherwise}"));
+                return Err(reader.refusal_by_entry(MEMBER, target, refusal).into());
             }
         }
         let draft =

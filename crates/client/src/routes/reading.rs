@@ -112,7 +112,9 @@ pub(super) async fn entry(
 ) -> Answer {
     let reader = reader(&call, &session, &request.room_id).await?;
     let entry = reader.entry(&call.path[1], &request.state_key).await?;
-    let entry = entry.ok_or_else(|| MatrixError::not_found("the state has no such entry"))?;
+    let unknown = JobError::not_found("the state has no such entry");
+    let entry =
+        entry.ok_or_else(|| reader.refusal_by_entry(&call.path[1], &request.state_key, unknown))?;
     match request.format {
         StateEventFormat::Event => reply_json(ClientEvent::new(&entry)),
         _ => reply_json(ClientEvent::new(&entry).content),

@@ -62,10 +62,10 @@ pub(super) async fn send_state(
     room_id: RoomId,
     draft: Draft,
 ) -> Result<EventId, MatrixError> {
-    let user = draft.sender.clone();
-    api.limits.sends.take(&user, 1)?;
+    api.limits.sends.take(&draft.sender, 1)?;
     let event_id = api.host.send(room_id.clone(), draft, None).await?;
-    api.membership(&user, &room_id).await.map(|_| event_id)
+    api.users.settle(&room_id).await?;
+    Ok(event_id)
 }
 
 async fn send_once(

@@ -21,7 +21,7 @@ use super::outgoing::{Outgoing, acknowledged, committed};
 use super::paging::Wanted;
 use super::progress::{LEFT_OVER, OUTBOX};
 use super::quorum::Requests;
-use super::{Inner, Member, MemberError, TIMERS, View, transactions};
+use super::{Inner, Member, MemberError, TIMERS, View, own_joins, transactions};
 
 /// So many events that were given up are remembered, for the requests that still wait for them.
 const MAX_GIVEN_UP: usize = 4096;
@@ -54,7 +54,10 @@ impl View {
     ) -> io::Result<()> {
         let last = self.outbox.iter().rposition(|event| is_signed(&event.pdu.id()));
         let confirmed = self.outbox.drain(..last.map_or(0, |last| last + 1));
-        Vec::from_iter(confirmed).iter().try_for_each(|event| forget(member, database, event))
+        Vec::from_iter(confirmed).iter().try_for_each(|event| {
+            own_joins::note(member, database, &event.pdu)?;
+            forget(member, database, event)
+        })
     }
 }
 

@@ -25,6 +25,9 @@ pub enum MemberError {
     /// The event cited an invalid one, and is dropped. It becomes a 503.
     #[error("the event was not sent, because it cites one that is invalid")]
     BehindRefused,
+    /// The state at hand lacks an event that this server has made. It becomes a 503.
+    #[error("this server's view of that room still lacks one of its own events")]
+    LacksOwnEvent,
     /// Too many events are on their way. It becomes a 429.
     #[error("too many of this server's events are on their way into that room")]
     OutboxFull,
@@ -104,6 +107,7 @@ impl From<MemberError> for MatrixError {
             MemberError::Held(_)
             | MemberError::Unanswered(_)
             | MemberError::BehindRefused
+            | MemberError::LacksOwnEvent
             | MemberError::Stopping
             | MemberError::Resident => Self::unavailable(error, TIMERS.retry_hint),
             MemberError::Undelivered(id, _) => {

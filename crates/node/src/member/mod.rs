@@ -23,6 +23,7 @@ mod last_pages;
 mod links;
 mod notaries;
 mod outgoing;
+mod own_joins;
 mod paging;
 mod parents;
 mod plans;

@@ -6,6 +6,7 @@
 //! | `member progress` | | a [`Progress`] |
 //! | `member outbox` | an event ID | an event of ours that the witnesses may not have yet |
 //! | `member left over` | an event ID | the same, from before the last join |
+//! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
@@ -32,6 +33,7 @@ const ROOMS: &str = "member rooms";
 const PROGRESS: &str = "member progress";
 pub(super) const OUTBOX: &str = "member outbox";
 pub(super) const LEFT_OVER: &str = "member left over";
+pub(super) const OWN_JOINS: &str = "member own joins";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
@@ -233,7 +235,7 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, POSITIONS, REDACTED, SCROLLBACKS];
+        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, REDACTED, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 

@@ -95,6 +95,11 @@ impl Member {
         self.view.borrow().outgoing(id).map(|it| it.pdu.clone())
     }
 
+    /// All of those.
+    pub fn unconfirmed_events(&self) -> Vec<Pdu> {
+        self.view.borrow().beyond_heads().cloned().collect()
+    }
+
     /// The events that the timeline has at some positions.
     pub async fn stored_events(
         &self,

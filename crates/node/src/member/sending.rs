@@ -221,8 +221,13 @@ impl Member {
         {
             return Ok((Made::InForce(in_force.clone()), view));
         }
-        template.auth_events = check_with(&sketch, &self.create, &entries)
-            .map_err(|rule| MemberError::Forbidden(rule.to_string()))?;
+        template.auth_events = match check_with(&sketch, &self.create, &entries) {
+            Ok(auth_events) => auth_events,
+            Err(_) if Box::pin(self.lacks_senders_join(&sketch, &entries)).await? => {
+                return Err(MemberError::LacksOwnEvent);
+            }
+            Err(rule) => return Err(MemberError::Forbidden(rule.to_string())),
+        };
 
         // Until the feed has brought any heads, the join is in the outbox, and is cited alone.
         let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
@@ -289,6 +294,16 @@ impl Member {
         let (at, state_hash) = (view.progress.at(), view.progress.parsed_state_hash()?);
         entries.extend(self.fetch_entries(&at, state_hash, &keys).await?);
         Ok(entries)
+    }
+
+    /// Whether an event needs its sender's join, which we have made and which the `entries` lack.
+    async fn lacks_senders_join(&self, event: &Pdu, entries: &[Pdu]) -> Result<bool, MemberError> {
+        let settles_it = |it: &Pdu| {
+            it.state_key() == Some(event.sender())
+                && matches!(membership_of(it).as_deref(), Some("join" | "ban"))
+        };
+        Ok(!entries.iter().chain([event]).any(settles_it)
+            && self.has_join_of(event.sender()).await?)
     }
 
     /// Puts a user's join among the `entries` and returns it, if the heads have moved to a branch

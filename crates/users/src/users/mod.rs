@@ -10,6 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
 use roomstate_matrix::MEMBER;
+use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::Rooms;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 pub use self::stream::{News, RoomNews};
 use crate::following::Following;
 use crate::host::Host;
-use crate::index::{Change, UserRoom};
+use crate::index::{Change, Membership, UserRoom};
 use crate::reader::{Reader, not_in_room};
 use crate::span;
 use crate::view::Sources;
@@ -75,15 +76,33 @@ impl Users {
         Ok(following.index.rooms_of(user))
     }
 
-    /// A user's place in one room, with all that the room has committed so far.
+    /// A user's place in one room, with all that the room has committed so far. It is a 503 if that lacks a
+    /// join which this server has made as a member.
     pub async fn room_of(
         &self,
         user: &str,
         room_id: &RoomId,
     ) -> Result<Option<UserRoom>, JobError> {
         let following = self.following().await?;
-        following.settle(room_id).await;
-        Ok(following.index.room_of(user, room_id))
+        let look = async || {
+            following.settle(room_id).await;
+            let room = following.index.room_of(user, room_id);
+            (room.as_ref().is_some_and(|it| it.membership() == Membership::Join), room)
+        };
+        match (look().await, self.host.member(room_id)) {
+            ((false, _), Some(member)) if member.has_join_of(user).await? => {
+                member.until_events_are_fed(user).await;
+                let (is_joined, room) = look().await;
+                is_joined.then_some(room).ok_or_else(|| MemberError::LacksOwnEvent.into())
+            }
+            ((_, room), _) => Ok(room),
+        }
+    }
+
+    /// Waits until every user can see all that a room has committed so far.
+    pub async fn settle(&self, room_id: &RoomId) -> Result<(), JobError> {
+        self.following().await?.settle(room_id).await;
+        Ok(())
     }
 
     /// A user's way into a room, or 403 if that user has never been in it, whether or not there is such a room.
@@ -94,13 +113,16 @@ impl Users {
             member.until_events_are_fed(user).await;
         }
         let open = || async {
-            let mark = self.room_of(user, room_id).await?.and_then(|it| it.mark);
+            let taking_part = member.iter().filter(|it| it.ending().is_none());
+            let mut unfed = Vec::from_iter(taking_part.flat_map(Member::unconfirmed_events));
+            let room = self.room_of(user, room_id).await?.ok_or_else(not_in_room)?;
+            unfed.retain(|_| room.membership() == Membership::Join);
             let (mark, index) =
-                (mark.ok_or_else(not_in_room)?, self.following().await?.index.clone());
-            Reader::open(self.sources.of(room_id)?, index, mark, user).await
+                (room.mark.ok_or_else(not_in_room)?, self.following().await?.index.clone());
+            Reader::open(self.sources.of(room_id)?, index, (mark, unfed), user).await
         };
         match open().await {
-            Err(_) if member.is_some_and(|it| !it.is_in_charge()) => open().await,
+            Err(_) if member.as_ref().is_some_and(|it| !it.is_in_charge()) => open().await,
             outcome => outcome,
         }
     }
@@ -146,7 +168,10 @@ impl Users {
     ) -> Result<(), JobError> {
         let has_been = |room: Option<UserRoom>| room.is_some_and(|it| it.entry.has_been_joined());
         // Once true it stays true, so a busy room's next mark need not be waited for.
-        let is_known = has_been(self.following().await?.index.room_of(user, room_id));
+        let mut is_known = has_been(self.following().await?.index.room_of(user, room_id));
+        if let Some(member) = self.host.member(room_id).filter(|_| !is_known) {
+            is_known = member.has_join_of(user).await?;
+        }
         (is_known || has_been(self.room_of(user, room_id).await?))
             .then_some(())
             .ok_or_else(not_in_room)

@@ -228,6 +228,9 @@ impl View for MemberView<'_> {
         let is_own = |key: &Key| key.0 == MEMBER && is_user_of(self.member.own_name(), &key.1);
         let (named, has_holes) = self.keys_at(earlier.map_or(0, |it| it.end)..end, is_own).await?;
         users.extend(named.into_iter().map(|it| it.1));
+        if has_holes {
+            users.extend(self.member.users_with_joins().await?);
+        }
         let may_lack_users = has_holes || before.is_some_and(|it| it.may_lack_users);
         let fed = FedState {
             heads,

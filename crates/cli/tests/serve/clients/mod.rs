@@ -3,6 +3,7 @@
 mod accounts;
 mod limits;
 mod members;
+mod own_events;
 mod policy_servers;
 mod privacy;
 mod rooms;

@@ -1,0 +1,114 @@
+//! A member refuses nothing on a state that lacks an event which it has acknowledged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use roomstate_federation::escape;
+use roomstate_protocol::feed::wire::Message;
+use serde_json::json;
+
+use super::{Person, bodies, in_room, ok, text, with_clients};
+use crate::harness::{Node, Reply, eventually};
+use crate::members::Harbor;
+use crate::rogue::{Cast, room_of};
+
+/// The first answer that is no request to try again.
+#[track_caller]
+fn definite(mut ask: impl FnMut() -> Reply) -> Reply {
+    let mut reply = None;
+    eventually(|| reply.insert(ask()).status != 503);
+    reply.unwrap()
+}
+
+/// A member whose feeds bring nothing once it has delivered an event with some words, until the flag is cleared.
+fn member_unfed_after(words: &'static str) -> (Cast, Node, Arc<AtomicBool>) {
+    let (cast, is_silent) =
+        (Cast::new(room_of(20), 0, &[None, None]), Arc::<AtomicBool>::default());
+    for rogue in &cast.rogues {
+        let flag = is_silent.clone();
+        rogue.on("feed", move |exchange| {
+            let flag = flag.clone();
+            exchange
+                .feed(move |it| if flag.load(Ordering::SeqCst) { Message::Heartbeat } else { it })
+        });
+        let flag = is_silent.clone();
+        rogue.on("deliver", move |exchange| {
+            let has_words = String::from_utf8_lossy(&exchange.asked.body).contains(words);
+            flag.fetch_or(has_words, Ordering::SeqCst);
+            exchange.answer()
+        });
+    }
+    let member = with_clients(Node::new()).with("--witness", &cast.rogues[1].name);
+    let member = member.with_keys(&cast.room.servers.keys()).started();
+    cast.join(&member, &[&cast.rogues[0].name], "verified");
+    (cast, member, is_silent)
+}
+
+#[test]
+fn a_user_whose_join_the_feed_has_not_brought_is_not_refused() {
+    let (cast, member, is_silent) = member_unfed_after("@bob:");
+    let room_id = &*cast.room.manifest.room_id;
+    let (mut bob, stranger) = (Person::register(&member, "bob"), Person::register(&member, "eve"));
+
+    ok(definite(|| bob.try_join(room_id)));
+    let asked = [
+        bob.try_say(room_id, "hello"),
+        bob.get(&in_room(room_id, "messages?dir=b")),
+        bob.get(&in_room(room_id, "joined_members")),
+        bob.post(&in_room(room_id, "invite"), json!({"user_id": stranger.user})),
+    ];
+    asked.iter().for_each(|it| assert!(matches!(it.status, 200 | 503), "{}", it.json));
+    stranger.try_say(room_id, "me too").assert_error(403, "M_FORBIDDEN");
+    stranger.get(&in_room(room_id, "state")).assert_error(403, "M_FORBIDDEN");
+
+    cast.rogues.iter().for_each(|it| it.script.start_over());
+    is_silent.store(false, Ordering::SeqCst);
+    ok(definite(|| bob.try_say(room_id, "hello")));
+    eventually(|| bob.get(&in_room(room_id, "messages?dir=b")).json.to_string().contains("hello"));
+    assert_eq!(bodies(&bob.hear(room_id, "hello").timeline), ["hello"]);
+}
+
+#[test]
+fn a_message_that_the_feed_has_not_brought_is_not_denied() {
+    let (cast, member, _) = member_unfed_after("oops");
+    let (room_id, bob) = (&*cast.room.manifest.room_id, Person::register(&member, "bob"));
+    ok(definite(|| bob.try_join(room_id)));
+    ok(definite(|| bob.get(&in_room(room_id, "joined_members"))));
+    let id = escape(&text(&ok(definite(|| bob.try_say(room_id, "oops")))["event_id"])).to_string();
+    let asked = [
+        bob.get(&in_room(room_id, &format!("event/{id}"))),
+        bob.put(&in_room(room_id, &format!("redact/{id}/1")), json!({})),
+    ];
+    asked.iter().for_each(|it| assert!(matches!(it.status, 200 | 503), "{}", it.json));
+}
+
+#[test]
+fn a_user_is_not_refused_while_the_heads_are_on_a_branch_from_before_its_join() {
+    let harbor = Harbor::new(5, "12");
+    let names = Vec::from_iter(harbor.residents.iter().map(|it| it.name.as_str()));
+    let member = with_clients(harbor.newcomer()).with("--witness", names[3]);
+    let mut member = member.with("--threshold", "1").started();
+    let join =
+        json!({"user": member.user("new"), "via": [names[0], names[4]], "until": "verified"});
+    assert_eq!(member.in_room(&harbor.room, "join", join).status, 200);
+    harbor.until_all_agree(&[&member]);
+    let bob = Person::register(&member, "bob");
+    let heads = |node: &Node| harbor.get(node, "state?inline=false")["heads"].take();
+
+    harbor.network.split(names[3..].iter().copied());
+    ok(definite(|| bob.try_join(&harbor.room)));
+    ok(definite(|| bob.get(&in_room(&harbor.room, "joined_members"))));
+    member.kill();
+    harbor.network.split(names[3..].iter().copied().chain([member.name.as_str()]));
+    let far = harbor.say(&harbor.residents[4], "bot", "far");
+    member.start();
+    eventually(|| heads(&member) == json!([far]));
+    bob.try_say(&harbor.room, "hello").assert_error(503, "M_UNKNOWN");
+    bob.post(&in_room(&harbor.room, "leave"), json!({})).assert_error(503, "M_UNKNOWN");
+
+    harbor.network.split([]);
+    ok(definite(|| bob.try_say(&harbor.room, "hello")));
+    harbor.change(&harbor.residents[0], "alice", &bob.user, "leave");
+    harbor.until_all_agree(&[&member]);
+    definite(|| bob.try_say(&harbor.room, "again")).assert_error(403, "M_FORBIDDEN");
+}
