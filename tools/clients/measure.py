@@ -62,11 +62,31 @@ async def register(server: Roomstate, name: str) -> Client:
     return client
 
 
-async def long_polls(server: Roomstate, count: int, visibility: str) -> dict[str, Any]:
+class Site:
+    """The `server` of the users who are timed. It makes their rooms itself, or is only a member of its `home`'s."""
+
+    def __init__(self, stack: ExitStack, folder: Path, program: Path, is_member: bool) -> None:
+        folder.mkdir()
+        self.home = self.server = Roomstate(stack, folder / "home", program, *UNLIMITED)
+        self.witnesses = [Roomstate(stack, folder / "witness", program)] if is_member else []
+        for witness in self.witnesses:
+            self.server = Roomstate(stack, folder / "member", program, f'witnesses.servers=["{witness.name}"]', *UNLIMITED)
+
+    async def create_room(self, creator: Client, request: object, user: str) -> str:
+        """A public room, which a member joins as `user`."""
+        room: str = (await creator.call("POST", "/createRoom", request))["room_id"]
+        for witness in self.witnesses:
+            for server, until in (witness, "resident"), (self.server, "verified"):
+                join = {"user": f"@{user}:{server.name}", "via": [self.home.name], "until": until}
+                await asyncio.to_thread(server.post, f"rooms/{room}/join?stream=false", join)
+        return room
+
+
+async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
     """From the start of a send until each client, with an account of its own, has read the message."""
-    speaker, turns = await register(server, "speaker"), asyncio.Semaphore(32)
+    server, speaker, turns = site.server, await register(site.home, "speaker"), asyncio.Semaphore(32)
     setting = {"type": "m.room.history_visibility", "content": {"history_visibility": visibility}}
-    room = (await speaker.call("POST", "/createRoom", {"preset": "public_chat", "initial_state": [setting]}))["room_id"]
+    room = await site.create_room(speaker, {"preset": "public_chat", "initial_state": [setting]}, "bot")
 
     async def enter(number: int) -> str:
         async with turns:
@@ -76,7 +96,7 @@ async def long_polls(server: Roomstate, count: int, visibility: str) -> dict[str
 
     clients = [Client(server, token) for token in await asyncio.gather(*map(enter, range(count)))]
     answers = await asyncio.gather(*(it.exchange("GET", f"/sync?filter={LAZY}") for it in clients))
-    speaker, rounds = Client(server, speaker.token), []
+    speaker, rounds = Client(site.home, speaker.token), []
     for number in range(MESSAGES):
         paths = [f"/sync?filter={LAZY}&timeout=50000&since={json.loads(it)['next_batch']}" for it in answers]
         polls = asyncio.gather(*(client.exchange("GET", path) for client, path in zip(clients, paths, strict=True)))
@@ -95,17 +115,25 @@ def p99_ms(seconds: list[float]) -> int:
     return round(1000 * sorted(seconds)[len(seconds) * 99 // 100])
 
 
-async def first_sync(server: Roomstate, rooms: int) -> dict[str, Any]:
+async def first_sync(site: Site, rooms: int) -> dict[str, Any]:
     """A first sync of a user with many rooms, on a running server and on one that has just started."""
-    user, times = await register(server, "busy"), {}
-    for number in range(rooms):
-        room = (await user.call("POST", "/createRoom", {"name": f"Room {number}"}))["room_id"]
-        for message in range(3):
-            await user.call("PUT", f"/rooms/{room}/send/m.room.message/{message}", {"body": "hello"})
+    server, founder, times = site.server, await register(site.home, "busy"), {}
+    user = founder if server is site.home else await register(server, "busy")
+
+    async def found(numbers: range) -> None:
+        speaker = Client(site.home, founder.token)
+        for number in numbers:
+            room = await site.create_room(speaker, {"preset": "public_chat", "name": f"Room {number}"}, "busy")
+            for message in range(3):
+                sent = await speaker.call("PUT", f"/rooms/{room}/send/m.room.message/{message}", {"body": "hello"})
+            last = f"{server.url}/_matrix/client/v3/rooms/{room}/event/{sent['event_id']}?access_token={user.token}"
+            await asyncio.to_thread(server.wait_for, last)
+
+    await asyncio.gather(*(found(range(first, rooms, 8)) for first in range(8)))
     for name in "running_ms", "restarted_ms":
         user, began = Client(server, user.token), time.monotonic()
         joined = (await user.call("GET", f"/sync?filter={LAZY}"))["rooms"]["join"]
-        assert sum(len(it["timeline"]["events"]) == 9 for it in joined.values()) == rooms
+        assert sum(json.dumps(it["timeline"]["events"]).count("hello") == 3 for it in joined.values()) == rooms
         times[name] = round(1000 * (user.answered_at - began))
         server.kill()
         server.start()
@@ -163,6 +191,7 @@ def main() -> None:
     parser.add_argument("--polls", type=int, help="so many clients wait in one room")
     parser.add_argument("--visibility", default="shared", help="that room's history visibility")
     parser.add_argument("--rooms", type=int, help="one user has so many rooms")
+    parser.add_argument("--member", action="store_true", help="the server of those clients is only a member of their rooms")
     parser.add_argument("--generated", type=Path, help="new servers join this room from `roomstate-lab generate`")
     parser.add_argument("--newcomers", type=int, default=3, help="so many of them, one after the other")
     args = parser.parse_args()
@@ -170,10 +199,11 @@ def main() -> None:
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="roomstate-clients-")))
         if args.polls:
-            server = Roomstate(stack, folder / "polls", program, *UNLIMITED)
-            print(json.dumps(asyncio.run(long_polls(server, args.polls, args.visibility))), flush=True)
+            site = Site(stack, folder / "polls", program, args.member)
+            print(json.dumps(asyncio.run(long_polls(site, args.polls, args.visibility))), flush=True)
         if args.rooms:
-            print(json.dumps(asyncio.run(first_sync(Roomstate(stack, folder / "rooms", program, *UNLIMITED), args.rooms))))
+            site = Site(stack, folder / "rooms", program, args.member)
+            print(json.dumps(asyncio.run(first_sync(site, args.rooms))), flush=True)
         if args.generated:
             newcomers(stack, folder, program, args.generated.absolute(), args.newcomers)
 
