@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::Pdu;
@@ -10,6 +11,8 @@ use roomstate_protocol::feed::wire::MAX_CHUNKS;
 
 use super::facts::{Key, Result, key_of};
 
+/// Each new state needs the memberships of all our users before any of them gets news.
+const REQUESTS_AT_ONCE: usize = 4;
 const MAX_BYTES: usize = 16 << 20;
 /// About what an entry takes beside its event.
 const BYTES_PER_ENTRY: usize = 1024;
@@ -41,8 +44,11 @@ impl Proofs {
         }
         unknown.sort_unstable();
         unknown.dedup();
-        for keys in unknown.chunks(MAX_CHUNKS) {
-            let proven = member.proven_entries(at, hash, keys).await?;
+        let asking = unknown
+            .chunks(MAX_CHUNKS)
+            .map(|keys| member.proven_entries(at, hash, keys).map_ok(move |proven| (keys, proven)));
+        let mut answers = stream::iter(Vec::from_iter(asking)).buffer_unordered(REQUESTS_AT_ONCE);
+        while let Some((keys, proven)) = answers.try_next().await? {
             found.extend(proven.into_iter().filter_map(|it| Some((key_of(&it)?, it))));
             keys.iter().for_each(|key| self.0.lock().put((hash, key.clone()), found.get(key)));
         }
