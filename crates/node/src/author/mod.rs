@@ -11,13 +11,13 @@ mod signer;
 
 use std::sync::Arc;
 
-use roomstate_event::{EventError, EventId, Keys, Pdu, RoomId, SigningKey, is_user_of, json};
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomId, SigningKey, is_user_of};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
 use self::overtaken::would_undo;
-pub(crate) use self::overtaken::{SUPERSEDED, supersedes};
+pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, supersedes};
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::Transaction;
 use self::retries::{Refusals, Turns};
@@ -398,8 +398,7 @@ fn save_once(
         // The copy of a room that we have left does not show that a knock was taken back.
         Some(event) if !is_knock(&event) || remaining_without_us(room)?.is_empty() => event,
         _ => {
-            let unsigned = unsigned_event(room, draft)?;
-            let unsigned = transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
+            let unsigned = retries::marked(unsigned_event(room, draft)?, transaction)?;
             signer.admit(room, unsigned)?
         }
     };
@@ -453,14 +452,12 @@ pub fn already_sent(
     require_no_waiting_removal(room)?;
     let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
-    let content = json::canonical(draft.content.as_bytes());
     let event = room.held(&id)?;
-    let is_same = event.sender() == draft.sender && content.is_ok_and(|it| it == event.content());
     // A branch that is yet to be merged may have replaced it, unless this is a retry.
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()
         || u128::from(age_ms) < Timers::DEFAULT.author.state_retry.as_millis();
-    Ok((is_same && stands).then_some(event))
+    Ok((draft.is_met_by(&event) && stands).then_some(event))
 }
 
 /// The error for a key that the room's notaries have not signed. We make no event that the room's

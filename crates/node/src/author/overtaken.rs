@@ -85,7 +85,7 @@ fn gives_way_to(
 }
 
 /// Whether any entry [supersedes] an event. None does a ban.
-pub(super) fn can_be_superseded(planned: &Pdu) -> bool {
+pub(crate) fn can_be_superseded(planned: &Pdu) -> bool {
     draft_of(planned).restricts() && membership_of(planned).as_deref() != Some("ban")
 }
 

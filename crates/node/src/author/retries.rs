@@ -99,6 +99,11 @@ pub(crate) fn identify(
     Ok((transaction, txn_id.map_or_else(|| request_of(room_id, draft), |_| None)))
 }
 
+/// An unsigned event that names its transaction, if it has one.
+pub(crate) fn marked(unsigned: Pdu, transaction: Option<Transaction>) -> Result<Pdu, EventError> {
+    transaction.map(|it| it.mark(&unsigned)).unwrap_or(Ok(unsigned))
+}
+
 /// The hash of a request without a transaction. A state event needs none, since the state shows
 /// whether it was sent.
 pub(crate) fn request_of(room_id: &RoomId, draft: &Draft) -> Option<Digest> {

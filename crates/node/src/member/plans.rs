@@ -12,7 +12,9 @@ use tokio::sync::MutexGuard;
 use super::sending::Made;
 use super::{Member, MemberError, Proven, View};
 use crate::JobError;
-use crate::author::{Elsewhere, Plan, Planner, SUPERSEDED, draft_of, supersedes};
+use crate::author::{
+    Elsewhere, Plan, Planner, SUPERSEDED, can_be_superseded, draft_of, supersedes,
+};
 use crate::rooms::restricts;
 use crate::rooms::{Levels, membership_of};
 
@@ -53,7 +55,7 @@ impl Member {
         let mark = Some(planner.transaction());
         let made = self.make(draft_of(void), mark, true).await?;
         // Only now does the view have all that the new event descends from.
-        if restricts(void) && self.is_superseded(void, before).await? {
+        if can_be_superseded(void) && self.is_superseded(void, before).await? {
             return Ok(None);
         }
         self.require_room_in_outbox().map(|()| Some(made))

@@ -1,7 +1,7 @@
 //! Making a member's own events on its heads.
 
 use roomstate_event::{EventId, Pdu, Template};
-use roomstate_federation::{now, now_ms};
+use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::feed::Hold;
 use roomstate_protocol::feed::wire::MAX_DELIVERED;
@@ -13,12 +13,11 @@ use super::progress::OUTBOX;
 use super::{Inner, Member, MemberError, TIMERS, View, transactions};
 use crate::Draft;
 use crate::author::retries::{self, Transaction};
-use crate::author::{Planner, SUPERSEDED, sign_alone};
+use crate::author::{Planner, SUPERSEDED, can_be_superseded, sign_alone};
 use crate::policy_server::{MAX_SIGNINGS, Need};
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
-const MAX_DEPTH: u64 = (1 << 53) - 1;
 /// The most events that may be on their way. They all fit in one delivery.
 const MAX_OUTBOX_BYTES: usize = 2 << 20;
 
@@ -189,7 +188,7 @@ impl Member {
             if !self.is_overtaken(&signed, &view) {
                 return Ok(Made::New(signed));
             }
-            if draft.restricts() && Box::pin(self.is_superseded(&signed, &view)).await? {
+            if can_be_superseded(&signed) && Box::pin(self.is_superseded(&signed, &view)).await? {
                 return Err(MemberError::Forbidden(SUPERSEDED.into()));
             }
         }
@@ -203,25 +202,18 @@ impl Member {
         mark: Option<Transaction>,
         is_sure: bool,
     ) -> Result<(Made, View), MemberError> {
-        let Draft { sender, event_type, state_key, content } = draft;
-        let room_id = self.room_id().into();
-        let mut template =
-            Template { room_id, sender, event_type, state_key, content, ..Template::default() };
-        let sketch = template.build(self.create.version())?;
+        let version = self.create.version();
+        let sketch = draft.clone().on(self.room_id(), Vec::new(), None).build(version)?;
         let view = self.view_that_allows(&sketch).await?;
 
         let mut entries = self.entries_for(&sketch, &view).await?;
         let unmerged_join = self.restore_join(sketch.sender(), &mut entries);
-        let is_same = |entry: &&Pdu| {
-            (entry.event_type(), entry.state_key(), entry.sender(), entry.content())
-                == (sketch.event_type(), sketch.state_key(), sketch.sender(), sketch.content())
-        };
-        if let Some(in_force) = entries.iter().find(is_same)
+        if let Some(in_force) = entries.iter().find(|it| draft.is_met_by(it))
             && (!is_sure || mark.is_none())
         {
             return Ok((Made::InForce(in_force.clone()), view));
         }
-        template.auth_events = match check_with(&sketch, &self.create, &entries) {
+        let auth_events = match check_with(&sketch, &self.create, &entries) {
             Ok(auth_events) => auth_events,
             Err(_) if Box::pin(self.lacks_senders_join(&sketch, &entries)).await? => {
                 return Err(MemberError::LacksOwnEvent);
@@ -231,17 +223,16 @@ impl Member {
 
         // Until the feed has brought any heads, the join is in the outbox, and is cited alone.
         let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
-        template.prev_events.extend(own_last.map(Pdu::id).or(unmerged_join));
+        let mut parents = Vec::from_iter(own_last.map(Pdu::id).or(unmerged_join));
         if progress.certificate.is_some() || own_last.is_none() {
             let mut heads = self.heads_to_cite(&view, &entries).await?;
-            heads.retain(|id| !template.prev_events.contains(id));
-            template.prev_events.extend(heads);
+            heads.retain(|id| !parents.contains(id));
+            parents.extend(heads);
         }
-        template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
-        template.origin_server_ts = now_ms();
+        let depth = own_last.map(Pdu::depth).max(Some(progress.depth));
+        let template = Template { auth_events, ..draft.on(self.room_id(), parents, depth) };
         crate::rooms::excuse_own_events(&self.services.context, self.room_id());
-        let unsigned = template.build_for_sending(self.create.version())?;
-        let unsigned = mark.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
+        let unsigned = retries::marked(template.build_for_sending(version)?, mark)?;
         Ok((Made::New(sign_alone(unsigned, self.services.client.signing_key())?), view))
     }
 

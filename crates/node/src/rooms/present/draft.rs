@@ -25,6 +25,34 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// The event of this moment on parents whose greatest depth is given, without its `auth_events`.
+    pub(crate) fn on(
+        self,
+        room_id: &str,
+        prev_events: Vec<EventId>,
+        depth: Option<u64>,
+    ) -> Template {
+        let Self { sender, event_type, state_key, content } = self;
+        Template {
+            room_id: room_id.into(),
+            sender,
+            event_type,
+            state_key,
+            content,
+            prev_events,
+            auth_events: Vec::new(),
+            depth: depth.map_or(0, |it| MAX_DEPTH.min(it + 1)),
+            origin_server_ts: now_ms(),
+        }
+    }
+
+    /// Whether an event is this very change, from the same sender.
+    pub(crate) fn is_met_by(&self, event: &Pdu) -> bool {
+        (event.sender(), event.event_type(), event.state_key())
+            == (&*self.sender, &*self.event_type, self.state_key.as_deref())
+            && json::canonical(self.content.as_bytes()).is_ok_and(|it| it == event.content())
+    }
+
     /// Whether it is a ban, a kick, an unban, an ACL, a join rule or power levels.
     pub(crate) fn restricts(&self) -> bool {
         #[derive(serde::Deserialize)]
@@ -138,22 +166,11 @@ impl Present<'_> {
         draft: Draft,
     ) -> Result<(Pdu, StateId), JobError> {
         let state = self.room.state_after(&prev_events)?;
-        let mut depth = 0;
+        let mut depth = None;
         for parent in &prev_events {
-            depth = depth.max(held(self.room, parent)?.depth() + 1);
+            depth = depth.max(Some(held(self.room, parent)?.depth()));
         }
-        let Draft { sender, event_type, state_key, content } = draft;
-        let mut template = Template {
-            room_id: self.room.room_id().into(),
-            sender,
-            event_type,
-            state_key,
-            content,
-            prev_events,
-            auth_events: Vec::new(),
-            depth: depth.min(MAX_DEPTH),
-            origin_server_ts: now_ms(),
-        };
+        let mut template = draft.on(self.room.room_id(), prev_events, depth);
         let version = self.room.version();
         template.auth_events = self.room.auth_events_for(state, &template.build(version)?);
         Ok((template.build_for_sending(version)?, state))
