@@ -20,6 +20,31 @@ Only the chosen options were built. The others lost on argument, and have no fig
 - **Its own join, until the first frame.** The join counts as an entry on top of its parents' state, so `/sync` does not wait for a feed.
 - **The difference of two states.** A resident names the keys, unproven. The memberships of our own users are proven anew at each change, so that word never decides who reads.
 
+## A 403 after a join that got 200
+
+The outside check met it with seed 47103, and twice more when it was sought. The answer was "you are not in that room", within 2 ms. A further user's join is acknowledged once the witnesses
+have saved it, and the request then waits one second for the feed. The users' index knew only what the feed had brought, and refused by that.
+The same refusal came while the heads were on a branch from before the join. A redaction of one's own new message got 404 in the same way.
+
+| Option | Why not |
+|---|---|
+| Answer the join with 503 until the feed has brought it | The heads can still move to a branch without it |
+| Count each acknowledged join as an entry, as the server's first join is | A user whose join has crossed a ban would read on |
+| Have later events cite the join | If it has vanished with its witnesses, they would block the outbox for good |
+| **Keep the ID of each user's last join, and look at it before any refusal** | Refusing a former member costs one proof, once |
+
+## A replay showed what evades a ban
+
+With seed 47106, the check found such messages in a member's timeline after that ban. Its record is lost, and four further runs of that seed did not break that promise.
+But a member judged each message once, when it came, and a resident judges when it is read. After a lost disk a client is told `limited` and reads the timeline again. It then got the messages
+that had arrived before their ban. Judged without forgetting the shown bans at each lost disk, two of those records have 10 and 48 cases. So that is the likely cause, and a first `/sync` had the same fault.
+
+| Option | Why not |
+|---|---|
+| Hide them when the ban arrives | A former moderator's backdated ban, which loses, would hide anybody's messages |
+| Have the witnesses judge each page | Every read would need them |
+| **List the timeline's bans, kicks and power levels by target. Only a message that one of them forbids, and is not seen to descend from it, is judged again** | Such a page needs a resident and the witnesses |
+
 ## Large states
 
 Refusing a sync for one large room would let anybody who can fill a room's state lock its users out of all others. So such a room comes with its main settings, and says so.
