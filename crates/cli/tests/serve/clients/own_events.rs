@@ -7,7 +7,7 @@ use roomstate_federation::escape;
 use roomstate_protocol::feed::wire::Message;
 use serde_json::json;
 
-use super::{Person, bodies, in_room, ok, text, with_clients};
+use super::{Person, in_room, ok, text, with_clients};
 use crate::harness::{Node, Reply, eventually};
 use crate::members::Harbor;
 use crate::rogue::{Cast, room_of};
@@ -65,7 +65,8 @@ fn a_user_whose_join_the_feed_has_not_brought_is_not_refused() {
     is_silent.store(false, Ordering::SeqCst);
     ok(definite(|| bob.try_say(room_id, "hello")));
     eventually(|| bob.get(&in_room(room_id, "messages?dir=b")).json.to_string().contains("hello"));
-    assert_eq!(bodies(&bob.hear(room_id, "hello").timeline), ["hello"]);
+    // The message may have come in a gap, which a sync leaves to paging.
+    bob.sync_until(room_id, |room| room.section == "join");
 }
 
 #[test]
