@@ -5,6 +5,7 @@
 //! the sender has joined since, or that the redaction came first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::ops::Range;
 
 use roomstate_certificate::frame::{Frame, SealedEvent};
 use roomstate_certificate::{At, Hash};
@@ -24,8 +25,8 @@ const MEMBER: &str = "m.room.member";
 const MOST_MEMBERSHIPS: usize = 16;
 /// How many events one search of the timeline reads.
 const MOST_SEARCHED: usize = 4096;
-/// From how many kicks of one user it is searched.
-const MOST_KICKS: usize = 8;
+/// How many such proofs and searches may hold up one frame. A kick that needs more stays open.
+const MOST_STEPS: usize = 2 * MOST_MEMBERSHIPS;
 const MAX_ANSWER_BYTES: usize = 64 * MAX_JUDGED;
 
 impl Member {
@@ -66,16 +67,18 @@ impl Member {
             let ask = |resident| self.kicks_named_by(resident, frame, redactions);
             named.extend(self.ask_residents(&[], ask).await?.1);
         }
-        let mut by_membership = BTreeMap::<_, Vec<_>>::new();
-        for it in redactions {
-            by_membership.entry((it.pdu.sender(), it.pdu.auth_events())).or_default().push(it);
-        }
-        for ((user, _), redactions) in by_membership {
+        let (mut by_sender, mut steps) = (BTreeMap::<_, Vec<_>>::new(), 0..MOST_STEPS);
+        redactions
+            .into_iter()
+            .for_each(|it| by_sender.entry(it.pdu.sender()).or_default().push(it));
+        for (user, redactions) in by_sender {
             let named = named.iter().filter(|it| kicked_user(it) == Some(user)).map(Pdu::id);
-            let kicks = self.open_kicks(state, frame, redactions[0], named.collect()).await?;
+            // Whoever has the right for its newest redaction could write the others again.
+            let newest = redactions[redactions.len() - 1];
+            let kicks = self.open_kicks(state, frame, newest, named.collect(), &mut steps).await?;
             let mut earlier = BTreeSet::from_iter(redactions.iter().map(|it| it.pdu.id()));
-            earlier.retain(|_| kicks.len() <= MOST_KICKS);
-            for kick in kicks.into_iter().take(MOST_KICKS) {
+            earlier.retain(|_| kicks.len() <= steps.len());
+            for (kick, _) in kicks.into_iter().zip(&mut steps) {
                 earlier = self.known_ancestors(frame, kick, earlier).await?;
             }
             let others = redactions.into_iter().filter(|it| !earlier.contains(&it.pdu.id()));
@@ -121,6 +124,7 @@ impl Member {
         frame: &Frame,
         redaction: &SealedEvent,
         mut kicks: BTreeSet<EventId>,
+        steps: &mut Range<usize>,
     ) -> Result<BTreeSet<EventId>, MemberError> {
         let user = redaction.pdu.sender();
         let (first, end) = (self.kick_key(user, &[]), self.kick_key(user, &[u8::MAX; 33]));
@@ -133,7 +137,7 @@ impl Member {
         let kicks = reading.await?;
         let (mut open, mut event) = (kicks.clone(), redaction.clone());
         for _ in 0..MOST_MEMBERSHIPS {
-            if open.is_empty() {
+            if open.is_empty() || steps.next().is_none() {
                 break;
             }
             // The history visibility may hide an old state from us.
