@@ -40,6 +40,7 @@ mod lost_joins;
 mod maintaining;
 mod matrix_queries;
 mod matrix_servers;
+mod member_gaps;
 mod member_joins;
 mod member_safety;
 mod member_timelines;

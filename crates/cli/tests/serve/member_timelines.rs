@@ -603,17 +603,25 @@ fn a_witness_that_joins_the_room_after_a_feed_has_begun_stands_in_for_another() 
 }
 
 /// A member that has been down while a user has said more than a frame holds.
-struct Gapped {
-    cast: Cast,
-    member: Node,
+pub struct Gapped {
+    pub cast: Cast,
+    pub member: Node,
     _network: Network,
-    reader: Reader,
+    pub reader: Reader,
     said: Vec<String>,
 }
 
 impl Gapped {
     /// `prepare` is given each resident that the member can reach, before the member starts again.
     fn new(prepare: impl Fn(&Rogue)) -> Self {
+        Self::after(|_| Vec::new(), |rogue, _| prepare(rogue)).0
+    }
+
+    /// The same, with the events of `write` at the bottom of the gap.
+    pub fn after(
+        write: impl FnOnce(&Cast) -> Vec<EventId>,
+        prepare: impl Fn(&Rogue, &[EventId]),
+    ) -> (Self, Vec<EventId>) {
         let cast = Cast::new(room_of(20), 1, &[None, None, None]);
         let host = &cast.honest[0];
         let join = json!({"user_id": host.user("ada"), "membership": "join"}).to_string();
@@ -627,21 +635,22 @@ impl Gapped {
         let mut reader = Reader::new(&cast.room.manifest.room_id);
         reader.until(&member, join.as_str().unwrap());
         member.kill();
+        let written = write(&cast);
         let content = json!({"body": "x".repeat(50_000)});
         let message =
             json!({"sender": host.user("ada"), "type": "m.room.message", "content": content});
         let say = |_| event_id(&host.post(&cast.path("send"), &message.to_string()));
         let said = Vec::from_iter((0..10).map(say));
-        let all = cast.room.events.len() + 12;
+        let all = cast.room.events.len() + 12 + written.len();
         eventually(|| {
             cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= all)
         });
         cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
-        cast.rogues.iter().for_each(prepare);
+        cast.rogues.iter().for_each(|rogue| prepare(rogue, &written));
         let mut it = Self { cast, member, _network: network, reader, said };
         it.member.start();
         eventually(|| it.pages_asked() > 0);
-        it
+        (it, written)
     }
 
     /// Has the room's creator ban a user without building on anything that was said.
@@ -670,7 +679,7 @@ impl Gapped {
         self.cast.rogues.iter().map(|rogue| rogue.script.asked("page").len()).sum()
     }
 
-    fn has_gap(&self) -> bool {
+    pub fn has_gap(&self) -> bool {
         self.member.get(&self.cast.path("timeline?limit=1")).json["member"]["has_gap"] == true
     }
 }

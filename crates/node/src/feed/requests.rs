@@ -283,14 +283,11 @@ pub(super) async fn ancestry(
             {
                 precede_first_loss(room, &events, entry)
             }
-            _ => {
-                let ancestors = packing::ancestors(room, &of);
-                let is_one = |id| room.position(id).is_some_and(|it| ancestors.contains(it));
-                Ok(events.iter().map(is_one).collect())
-            }
+            _ => Ok(packing::are_ancestors(room, &events, &of)),
         }
     };
-    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+    // One event can have all members ask, and joins must not wait for that.
+    Ok(Json(room.run_as(request.sender(), Priority::Feed, job).await?))
 }
 
 /// Tells a removed member which of some messages it should show.

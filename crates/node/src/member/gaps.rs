@@ -35,13 +35,38 @@ const BYTES_A_SECOND: u32 = 1 << 20;
 const REST_AFTER_OLD_PAGE: u32 = 50;
 /// How far the end of a gap is moved back after one failed page.
 const MOST_STEPS_BACK: usize = 64;
+/// The question about a page also covers so many of the links that it leaves. Most gaps then need no further page.
+const LINKS_ASKED_AHEAD: usize = 128;
 
 /// A page of a gap, with only events that the gap lacks.
 pub(super) struct GapPage {
     pub frame: Frame,
-    /// The events that were asked for, and that the heads from before the gap lead to.
+    /// Links of the gap and parents of the page that the heads from before the gap lead to.
     older: BTreeSet<EventId>,
     bytes: usize,
+}
+
+/// What a page has done to the timeline.
+struct Filled {
+    /// The page's events, and how many of them were new. The others say nothing about the gap's size.
+    events: HashSet<EventId>,
+    new: usize,
+    /// Their parents that the timeline lacks, and those that only events from before the join cite.
+    lacking: BTreeSet<Link>,
+    old: BTreeSet<Link>,
+    /// As in [`GapPage`].
+    older: BTreeSet<EventId>,
+}
+
+/// What one page of a gap passes on to the next.
+#[derive(Default)]
+struct Filler {
+    /// The resident that is asked first.
+    source: Option<ServerName>,
+    /// Whether no resident had some page of this gap.
+    has_failed: bool,
+    /// Links that go first. A page begins at its newest link, so a feed that keeps adding some would starve the others.
+    passed_over: BTreeSet<Link>,
 }
 
 impl Progress {
@@ -64,7 +89,9 @@ impl Progress {
         old: &BTreeSet<Link>,
         held: &[EventId],
     ) {
-        let opened_at = self.timeline.next;
+        // A frame may bring no event, and its gap must still count as the later one.
+        let after_others = self.gaps.iter().flatten().map(|gap| gap.opened_at + 1);
+        let opened_at = after_others.fold(self.timeline.next, u64::max);
         self.widen(Part::Recent, &lacking - old, (held, opened_at));
         self.widen(Part::Old, &lacking & old, (held, opened_at));
     }
@@ -82,6 +109,49 @@ impl Progress {
         }
         let all = BTreeSet::from_iter(links.into_iter().chain(gap.from.seals.drain(..)));
         gap.from.seals.extend(all);
+    }
+
+    /// Moves a gap on by a page that began at the links `asked`. Returns those that it has passed over, if it has
+    /// left nothing else to do.
+    ///
+    /// Only the oldest `held` of the open gaps settles a link. Newer heads also lead to what the earlier gap lacks,
+    /// and that gap may never get there: it stops at each event that a frame has brought from its midst.
+    fn narrow(&mut self, part: Part, asked: &[Link], page: Filled) -> BTreeSet<Link> {
+        let Filled { events, new, mut lacking, old, older } = page;
+        let Some(mut gap) = self.gaps[part as usize].take() else { return BTreeSet::new() };
+        let mut links = BTreeSet::from_iter(gap.from.seals.drain(..));
+        links.retain(|link| !events.contains(&link.id));
+        lacking.retain(|link| !gap.held.contains(&link.id) && !links.contains(link));
+        let below_held = links.union(&lacking).filter(|link| older.contains(&link.id));
+        let below_held = BTreeSet::from_iter(below_held.copied());
+        (links, lacking) = (&links - &below_held, &lacking - &below_held);
+
+        let (other, since) = (part.other(), (&gap.held[..], gap.opened_at));
+        if self.gaps[other as usize].as_ref().is_some_and(|it| it.opened_at < gap.opened_at) {
+            self.widen(other, below_held, since);
+        }
+        if part == Part::Recent {
+            self.widen(Part::Old, &lacking & &old, since);
+            lacking = &lacking - &old;
+        }
+        let mut passed_over = BTreeSet::new();
+        gap.fetched += new.max(usize::from(!events.is_empty()));
+        if lacking.is_empty() {
+            passed_over.extend(asked.iter().filter(|link| links.contains(link)));
+            // What the feed has added meanwhile is a gap of its own size.
+            if passed_over.is_empty() {
+                gap.fetched = gap.fetched.min(1);
+            }
+        }
+        gap.from.seals.extend(links.into_iter().chain(lacking));
+        if !gap.from.seals.is_empty() {
+            self.gaps[part as usize] = Some(gap);
+        } else if let Some(later) = &mut self.gaps[other as usize]
+            && gap.opened_at < later.opened_at
+        {
+            (later.held, later.opened_at) = (gap.held, gap.opened_at);
+        }
+        passed_over
     }
 
     /// The heads under whose state pages are proven, and the hash of that state.
@@ -138,8 +208,13 @@ impl Member {
         let events = frame.events.iter().map(|event| &event.pdu);
         let oldest = events.filter(|it| !it.prev_events().iter().any(|id| ids.contains(id)));
         let oldest = Vec::from_iter(oldest.map(|event| event.id()));
-        let fits = self.older_than_gap(&oldest, wanted.held).await?.is_empty();
-        Ok(fits.then_some(GapPage { frame, older: BTreeSet::new(), bytes }))
+        let cited = frame.events.iter().flat_map(|event| &event.record.prev);
+        let left = cited.chain(wanted.from).map(|link| link.id).filter(|id| !ids.contains(id));
+        let ahead = BTreeSet::from_iter(left).into_iter().take(LINKS_ASKED_AHEAD);
+        let asked = Vec::from_iter(oldest.iter().copied().chain(ahead));
+        let older = self.older_than_gap(&asked, wanted.held).await?;
+        let fits = !oldest.iter().any(|id| older.contains(id));
+        Ok(fits.then_some(GapPage { frame, older, bytes }))
     }
 
     /// The feeder has surely resolved the heads, and its connection is open. But it may have made the
@@ -155,42 +230,32 @@ impl Member {
 
 /// Fills this part of each gap that the feed leaves.
 pub(super) async fn keep_filling(member: &Member, part: Part) {
-    let (mut random, mut has_failed) = (Random::from_rng(&mut rand::rng()), false);
+    let (mut random, mut filler) = (Random::from_rng(&mut rand::rng()), Filler::default());
     loop {
-        has_failed &= member.view.borrow().progress.gaps[part as usize].is_some();
+        filler.has_failed &= member.view.borrow().progress.gaps[part as usize].is_some();
         member.until(|view| view.progress.gaps[part as usize].as_ref().map(drop)).await;
         if part == Part::Old {
             sleep(TIMERS.feed.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
         }
-        let (mut source, mut began) = (None, now().time);
-        while let Some(bytes) =
-            Box::pin(fill_some(member, part, &mut source, &mut has_failed)).await
-        {
-            let rest = match part {
-                Part::Recent => Duration::ZERO,
-                Part::Old => {
-                    TIMERS.feed.member_old_gap.min(now().since(began) * REST_AFTER_OLD_PAGE)
-                }
-            };
-            sleep(rest.max(Duration::from_secs(bytes as u64) / BYTES_A_SECOND)).await;
-            began = now().time;
+        filler.source = None;
+        while let Some(rest) = Box::pin(fill_some(member, part, &mut filler)).await {
+            sleep(rest).await;
         }
         sleep(TIMERS.feed.member_gap).await;
     }
 }
 
-/// Fetches one page of the gap, and returns its size if there may be more. The `source` of the
-/// page before is asked first. `has_failed` says whether no resident had some page of this gap.
-async fn fill_some(
-    member: &Member,
-    part: Part,
-    source: &mut Option<ServerName>,
-    has_failed: &mut bool,
-) -> Option<usize> {
+/// Fetches one page of the gap, and says how long to rest if there may be more.
+async fn fill_some(member: &Member, part: Part, filler: &mut Filler) -> Option<Duration> {
+    let (Filler { source, has_failed, passed_over }, began) = (filler, now().time);
     let progress = member.view.borrow().progress.clone();
     let (gap, (at, state_hash)) = (progress.gaps[part as usize].as_ref()?, progress.last_state()?);
     let links = readable_links(member, &progress, part).await?;
-    let from = &if *has_failed { present_branch_first(member, links, &at).await? } else { links };
+    let from =
+        &mut if *has_failed { present_branch_first(member, links, &at).await? } else { links };
+    if from.iter().any(|link| passed_over.contains(link)) {
+        from.retain(|link| passed_over.contains(link));
+    }
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at: &at, state_hash };
     let is_first = part == Part::Recent && gap.fetched == 0;
     let mut page = if is_first { member.first_page_from_feeder(&wanted).await } else { None };
@@ -208,18 +273,24 @@ async fn fill_some(
     tracing::debug!(?source, ?part, events = page.frame.events.len(), "a page of a gap has come");
     let reaches = member.judge_page(&wanted, &mut page.frame).await.ok()?;
     let (bytes, is_last) = (page.bytes, page.frame.events.is_empty());
-    let (held, asked_at) = (gap.held.clone(), progress.timeline.next);
+    // One backdated event must not slow down the newer ones behind it.
+    let is_old = |it: &SealedEvent| it.pdu.origin_server_ts() < progress.joined_ms;
+    let can_wait = part == Part::Old && page.frame.events.first().is_some_and(is_old);
+    let (asked, held, asked_at) = (from.clone(), gap.held.clone(), progress.timeline.next);
     let narrow = move |member: &Inner, database: &mut Database, view: &mut View| {
         let is_same_gap =
             view.progress.gaps[part as usize].as_ref().is_some_and(|it| it.held == held);
         let is_over = !matches!(view.progress.ending, None | Some(Ending::Removed(_)));
         let since = asked_at..view.progress.timeline.next;
         if is_over || !is_same_gap || is_outdated(member, database, &page.frame, since)? {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
-        narrow_gap(member, database, view, part, page, &reaches)
+        narrow_gap(member, database, view, (part, &asked), page, &reaches)
     };
-    member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
+    *passed_over = member.write(narrow).await.ok()?;
+    let rest = if can_wait { now().since(began) * REST_AFTER_OLD_PAGE } else { Duration::ZERO };
+    let least = Duration::from_secs(bytes as u64) / BYTES_A_SECOND;
+    (!is_last).then_some(rest.min(TIMERS.feed.member_old_gap).max(least))
 }
 
 /// Those links that the heads `at` lead to, or else all. The others may have vanished with a branch that the
@@ -310,38 +381,33 @@ fn is_outdated(
     Ok(false)
 }
 
+/// Appends a page, and returns what [`Progress::narrow`] does.
 fn narrow_gap(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    part: Part,
-    GapPage { frame: Frame { events, .. }, older: mut settled, .. }: GapPage,
+    (part, asked): (Part, &[Link]),
+    GapPage { frame: Frame { events, .. }, older, .. }: GapPage,
     reaches: &Reaches,
-) -> io::Result<()> {
-    let Some(mut gap) = view.progress.gaps[part as usize].take() else { return Ok(()) };
-    settled.extend(events.iter().map(|event| event.pdu.id()));
-    gap.from.seals.retain(|link| !settled.contains(&link.id));
-    gap.fetched += events.len();
-    let old = view.progress.cited_only_before_join(&events);
-    let mut lacking =
+) -> io::Result<BTreeSet<Link>> {
+    let ids = events.iter().map(|event| event.pdu.id()).collect();
+    let (old, before) =
+        (view.progress.cited_only_before_join(&events), view.progress.timeline.next);
+    let lacking =
         timeline::append(member, database, view, (events, reaches), timeline::Arrival::Gap)?;
-    lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
-    if part == Part::Recent {
-        view.progress.widen(Part::Old, &lacking & &old, (&gap.held, gap.opened_at));
-        lacking = &lacking - &old;
-    }
-    gap.from.seals.extend(lacking);
+    let new = (view.progress.timeline.next - before) as usize;
+    let passed_over =
+        view.progress.narrow(part, asked, Filled { events: ids, new, lacking, old, older });
 
-    if gap.fetched > LARGEST_GAP || gap.from.seals.len() > LARGEST_GAP {
+    let is_too_large = |gap: &mut Gap| gap.fetched.max(gap.from.seals.len()) > LARGEST_GAP;
+    if view.progress.gaps[part as usize].take_if(is_too_large).is_some() {
         tracing::warn!(
             room = member.create.room_id(),
             "leaving a large gap in the timeline unfilled"
         );
         leave_unfilled(member, database, view)?;
-    } else if !gap.from.seals.is_empty() {
-        view.progress.gaps[part as usize] = Some(gap);
     }
-    Ok(())
+    Ok(passed_over)
 }
 
 /// A gap may hold redactions of anything before it, so without it those contents must not be kept.
@@ -359,16 +425,68 @@ pub(super) fn leave_unfilled(
 mod tests {
     use super::*;
 
-    #[test]
-    fn links_that_move_to_a_newer_gap_keep_the_heads_from_before_their_own() {
-        let id = |byte| EventId::from_bytes([byte; 32]);
-        let link = |byte| BTreeSet::from([Link { id: id(byte), seal: Hash([0; 32]) }]);
+    fn id(byte: u8) -> EventId {
+        EventId::from_bytes([byte; 32])
+    }
+
+    fn link(byte: u8) -> BTreeSet<Link> {
+        BTreeSet::from([Link { id: id(byte), seal: Hash([0; 32]) }])
+    }
+
+    fn without_gaps() -> Progress {
         let stored = serde_json::json!({
             "join": id(0), "heads": Checkpoint { create: id(0), seals: link(0).into_iter().collect() },
             "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
             "joined_ms": 0, "gaps": [null, null], "residents": [],
         });
-        let mut progress: Progress = serde_json::from_value(stored).unwrap();
+        serde_json::from_value(stored).unwrap()
+    }
+
+    /// A page that brings these events and nothing to go on with, or finds them older than its gap.
+    fn page(events: &[u8], older: &[u8]) -> Filled {
+        let (lacking, old) = Default::default();
+        let older = older.iter().copied().map(id).collect();
+        Filled { events: events.iter().copied().map(id).collect(), new: 100, lacking, old, older }
+    }
+
+    fn links(progress: &Progress, part: Part) -> Vec<Link> {
+        progress.gaps[part as usize].clone().map_or(Vec::new(), |gap| gap.from.seals)
+    }
+
+    #[test]
+    fn only_the_heads_from_before_all_open_gaps_settle_a_link() {
+        for (first, old) in [(Part::Old, link(1)), (Part::Recent, link(2))] {
+            let mut progress = without_gaps();
+            progress.widen_gaps(link(1), &old, &[id(10)]);
+            progress.widen_gaps(link(2), &old, &[id(20)]);
+
+            let mut first_ends = progress.clone();
+            first_ends.narrow(first, &[], page(&[1], &[]));
+            assert_eq!(first_ends.gaps[first.other() as usize].clone().unwrap().held, [id(10)]);
+
+            progress.narrow(first.other(), &[], page(&[], &[2]));
+            assert_eq!(ids_of(&links(&progress, first)), [id(1), id(2)]);
+            progress.narrow(first, &[], page(&[1], &[2]));
+            assert_eq!(progress.gaps, [None, None]);
+        }
+    }
+
+    #[test]
+    fn a_feed_that_adds_a_link_during_each_page_starves_no_other_and_makes_no_gap_large() {
+        let mut progress = without_gaps();
+        progress.widen_gaps(&link(1) | &link(2), &link(0), &[id(10)]);
+        for (added, brought, passed_over) in [(3, &[2][..], link(1)), (4, &[1, 3], BTreeSet::new())]
+        {
+            let asked = links(&progress, Part::Recent);
+            progress.widen_gaps(link(added), &link(0), &[id(20)]);
+            assert_eq!(progress.narrow(Part::Recent, &asked, page(brought, &[])), passed_over);
+        }
+        assert_eq!(progress.gaps[Part::Recent as usize].clone().unwrap().fetched, 1);
+    }
+
+    #[test]
+    fn links_that_move_to_a_newer_gap_keep_the_heads_from_before_their_own() {
+        let mut progress = without_gaps();
         let old_held = |it: &Progress| it.gaps[Part::Old as usize].clone().unwrap().held;
         progress.widen_gaps(link(1), &link(1), &[id(20)]);
         progress.widen(Part::Old, link(2), (&[id(10)], 3));

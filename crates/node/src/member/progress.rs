@@ -102,9 +102,9 @@ pub(super) struct Gap {
     pub from: Checkpoint,
     /// The heads from before the gap. Their ancestors are not wanted.
     pub held: Vec<EventId>,
-    /// How many events have been fetched for it.
+    /// How many new events its pages have brought.
     pub fetched: usize,
-    /// Where the timeline ended when `held` were the heads.
+    /// About where the timeline ended when `held` were the heads. It orders the gaps.
     #[serde(default)]
     pub opened_at: u64,
 }
@@ -117,6 +117,15 @@ pub(super) enum Part {
     /// The events that only events from before the join lead to, such as most of a heal's backlog.
     /// Senders choose their own times, so these are fetched too, but slowly.
     Old,
+}
+
+impl Part {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Recent => Self::Old,
+            Self::Old => Self::Recent,
+        }
+    }
 }
 
 /// The keys of one room's rows.

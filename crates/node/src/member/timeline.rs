@@ -183,7 +183,9 @@ fn take_over(
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
     let gaps = progress.gaps.iter().flatten();
-    positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
+    if let Some(earliest) = gaps.clone().min_by_key(|gap| gap.opened_at) {
+        positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &earliest.held)));
+    }
     let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
     Ok(Some((lacking, room.id_at(room.end().back(1)))))
 }

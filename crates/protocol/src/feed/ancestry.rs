@@ -32,6 +32,24 @@ struct Kept {
 }
 
 impl AncestorCache {
+    /// A set that has just those of the `events` which are `tips` or their ancestors. Most questions are about
+    /// recent events, and the walk then ends at the oldest of them.
+    pub fn ancestors_among<I: Iterator<Item = Position>>(
+        &mut self,
+        events: impl Iterator<Item = Position>,
+        tips: &[Position],
+        parents_of: impl Fn(Position) -> I,
+    ) -> Ancestors {
+        let mut set = Ancestors::default();
+        let Some(oldest) = events.min() else { return set };
+        if tips.iter().any(|&tip| oldest + LONG_WALK < tip) {
+            return self.ancestors(tips, parents_of);
+        }
+        let tips = Vec::from_iter(tips.iter().copied().filter(|&tip| tip >= oldest));
+        set.add(&tips, |event| parents_of(event).filter(|&parent| parent >= oldest));
+        set
+    }
+
     /// The events `tips` and all their ancestors. An event's parents must be the same in every call.
     pub fn ancestors<I: Iterator<Item = Position>>(
         &mut self,
@@ -124,6 +142,28 @@ mod tests {
             assert!(cache.ancestors(&tips, parents_of).others(end).eq(whole.others(end)));
         }
         assert_eq!(cache.kept.len(), MOST_KEPT);
+    }
+
+    #[test]
+    fn a_question_about_recent_events_costs_a_short_walk_and_has_the_answer_of_a_whole_one() {
+        let mut random = Random::seed_from_u64(3);
+        let (room, visits) = (room(&mut random), Cell::new(0));
+        let parents_of = |event: Position| {
+            visits.set(visits.get() + 1);
+            room[event.index()].iter().copied()
+        };
+        for span in [20, 200, 20_000].repeat(20) {
+            let oldest = random.random_range(0..EVENTS - span);
+            let mut draw = |_| Position::new(oldest + random.random_range(0..span));
+            let (tips, events) = ([(); 3].map(&mut draw), [(); 20].map(&mut draw));
+            let found =
+                AncestorCache::default().ancestors_among(events.into_iter(), &tips, parents_of);
+            assert!(span > LONG_WALK || visits.get() <= span);
+            let mut whole = Ancestors::default();
+            whole.add(&tips, parents_of);
+            assert_eq!(events.map(|it| found.contains(it)), events.map(|it| whole.contains(it)));
+            visits.set(0);
+        }
     }
 
     #[test]

@@ -371,7 +371,16 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
             let mut unasked: Vec<_> = unasked.map(|name| (name, &self.witnesses[name])).collect();
             unasked.retain(|(_, witness)| round.may_ask(now, witness));
             unasked.sort_by_key(|(_, witness)| witness.rank(&self.timers));
-            for (name, _) in unasked.into_iter().take(lacking) {
+            // In a partition half of the untried ones are out of reach, and each guess would cost a hedge.
+            let is_overdue = |name: &ServerName| {
+                self.witnesses[name].is_slow
+                    && matches!(round.questions.get(name), Some(Question::Late(_)))
+            };
+            let is_searching = member.subscriber.witnesses.iter().any(is_overdue)
+                && unasked.iter().take(lacking).any(|(_, witness)| witness.is_untried());
+            let spare = unasked.split_off(lacking.min(unasked.len()));
+            unasked.extend(spare.into_iter().filter(|(_, it)| is_searching && it.is_untried()));
+            for (name, _) in unasked {
                 round.questions.insert(name.clone(), Question::Open(now));
                 if is_recent {
                     round.hedge_at.get_or_insert(now + self.timers.feed.feed_hedge);
@@ -460,6 +469,10 @@ impl<S: Clone, H: Clone> Publisher<S, H> {
 }
 
 impl Witness {
+    fn is_untried(&self) -> bool {
+        self.round_trip == Duration::MAX && !self.is_slow && self.backoff.failures() == 0
+    }
+
     /// The lowest are asked first. Among those that are about as near, members share the same few.
     fn rank(&self, timers: &Timers) -> impl Ord + use<> {
         let distance = self.round_trip.as_millis() / timers.sync.far_round_trip.as_millis();
@@ -727,6 +740,18 @@ mod tests {
         bench.subscribe(1, 1, &["a", "b", "c", "d", "e", "f", "g", "h", "i"], 3);
         bench.run(1);
         assert_eq!(bench.sealed_for(1), [["g", "h", "i"]]);
+    }
+
+    #[test]
+    fn any_number_of_untried_witnesses_that_are_cut_off_cost_one_hedge() {
+        let mut bench = Bench::with(Timers::DEFAULT, 10);
+        bench.down = vec!["c", "d", "e", "f", "g"];
+        bench.subscribe(1, 1, &["a", "b", "c", "d", "e", "f", "g", "h", "i"], 3);
+        bench.run_for(Timers::DEFAULT.feed.feed_hedge + Duration::from_millis(100));
+        assert_eq!(bench.sealed_for(1).first(), Some(&vec!["a", "b", "h"]));
+        bench.run(1);
+        bench.run(10);
+        assert_eq!(["c", "g", "h", "i"].map(|it| bench.questions_to(it)), [0, 0, 50, 0]);
     }
 
     #[test]
