@@ -66,7 +66,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [the-join-s-waits.md](the-join-s-waits.md): where joins and first messages waited, and why a newcomer without a notary needs four round trips.
 - [notaries-as-witnesses.md](notaries-as-witnesses.md): the fast join without configuration, and what a notary may not do.
 - [absent-contacts.md](absent-contacts.md): why a join waits for a contact, even if its witnesses answer.
-- [members-under-overload.md](members-under-overload.md): what members ask of their witnesses in a large storm.
+- [members-under-overload.md](members-under-overload.md): what members ask of their witnesses in a large storm, and how their gaps went wrong.
 - [join-from-the-proposal.md](join-from-the-proposal.md): a second verifier of joins, written from the proposal's text, and what that text lacked.
 - [join-under-attack.md](join-under-attack.md): the holes that three hostile readings found.
 - [stage-2.md](stage-2.md): fetching the whole state in half the time.

@@ -21,6 +21,44 @@ a member then asks them nothing. It has not been measured in a storm.
 
 It was left out, since a hostile feeder gains by it. A feeder which has stalled several times may be left up to 10 s after its next stall, and not after 1.8. The member still says after 5 s that it is stale.
 
+## Four faults in filling gaps
+
+On 500 machines one member lacked 69 messages at the end. Its logs are gone, and the storm did not record `has_gap`, so **we do not know which of these it was**, if any.
+The first three have tests on real servers in `member_gaps.rs`, which all fail at `de0c3db4`. The fourth was found by reading.
+
+| Fault | Change |
+|---|---|
+| **A silent loss.** A frame brings an event from the midst of an open gap. Its parents go to the gap's other part, whose newer heads lead to them, so they are dropped. The first part stops at that event, since the timeline has it | Only the heads from before all open gaps settle a link. The later part hands such links to the earlier, and inherits its heads when that ends |
+| Pages that repeat known events counted against the limit of 40,000, so 75 padded pages emptied a timeline. Honest pages repeat too while a gap stays open | Only new events count, and the count starts anew once all earlier links are settled |
+| One backdated event put all newer ones behind it at a backlog's pace of 20 s a page. `has_gap` was true meanwhile | No rest after a page whose oldest event is dated after the join. Dates decide only the pace |
+| A page begins at its newest link, so a feed that adds one during each page starved the others | Links that a page has passed over go first |
+
+We first wanted to move a gap's heads forward as its older links are done, which would end the repeats. Working that out showed the first fault, which it would have made common.
+
+## Why there are so many gaps
+
+One standard storm, seed 5123 at `de0c3db4`, had 155 members. They took 1,444 pages and put 6,791 questions.
+
+| Pages | Cause |
+|---|---|
+| 658 with events from before the join | The heal's backlog is 45 pages for each member, 20 s apart. **That is why the questions go on after the last event**, for a quarter of an hour |
+| 97 large recent ones | The other side's events since the join |
+| 216 small recent ones | In those that we read, events beside the member's own join, which a frame may not bring |
+| 473 empty ones | Parents from before the join, often those of the page just before |
+
+The question about a page now also covers the links that it leaves, which spares that last page and its question. A witness took 0.9 ms for an answer in the median, and 66 ms at p99.
+It now walks only down to the oldest event in question if that is near, and answers after joins.
+
+## The tails of that storm
+
+| Tail | Cause | Change |
+|---|---|---|
+| Messages of 23 s | Their senders had no quorum until a paused witness woke | None is possible |
+| A first update after 2.4 s | In the partition, a feeder tried a new member's witnesses one or two at a time, 450 ms each | After one hedge it asks all that it has never tried |
+| A first update after 2 to 4 s | The first feeder, a random one, was cut off or lied | None. The join's sender is in reach, but is mostly a popular witness |
+| A message reaches 99% after 0.85 s in the median | One member was the last of the settled ones for 53 messages. It had a far feeder and a slow disk, and each update took it 0.1 s | None |
+| The two slowest joins, 1.1 and 1.2 s, and first messages, 1.8 s | Slow disks. Four commits of two fsyncs stand in a join's way, where two are needed. By reading, the others save learnt keys, which any transaction does, even one that only reads | None, since it changes when keys are durable |
+
 ## Considered for the questions about gaps, and not built
 
 | Option | Why not |
@@ -28,3 +66,4 @@ It was left out, since a hostile feeder gains by it. A feeder which has stalled 
 | Tell from a record's `height` that an event cannot precede the gap | That height is along `auth_events`, and says nothing of `prev_events`. An event's `depth` is its sender's word. |
 | Confirm empty pages late, and many at once | It saves 15% at most, and lets a lying feeder hold a message back for as long. |
 | Witnesses sign where a gap ends, once for each feeder | This alone makes the load follow the feeders. It needs a new signed statement, and a gap that stays open has each member's own old heads, which no feeder's question covers. |
+| Witnesses list the events at which a gap meets older history, once for each gap | A backlog would take one question in place of 45, on the same trust. It needs a new answer, and the old one beside it for long lists. We would build this next. |
