@@ -33,6 +33,8 @@ The first three have tests on real servers in `member_gaps.rs`, which all fail a
 | One backdated event put all newer ones behind it at a backlog's pace of 20 s a page. `has_gap` was true meanwhile | No rest after a page whose oldest event is dated after the join. Dates decide only the pace |
 | A page begins at its newest link, so a feed that adds one during each page starved the others | Links that a page has passed over go first |
 
+The third test failed once in ten runs for a fifth fault: an answer read its events first and `has_gap` afterwards, so it could lack a page and deny the gap. It now reports a gap at either moment.
+
 We first wanted to move a gap's heads forward as its older links are done, which would end the repeats. Working that out showed the first fault, which it would have made common.
 
 ## Why there are so many gaps

@@ -62,6 +62,8 @@ pub struct Batch {
     pub next: Option<Token>,
     /// Whether events between the token that was given and these are missing.
     pub is_limited: bool,
+    /// Whether a member was still fetching events for its timeline when these were read.
+    pub has_gap: bool,
 }
 
 /// Where a room's events come from.
@@ -84,7 +86,12 @@ impl Timeline {
                 let mut page = member.timeline(from, limit as u64).await?;
                 page.is_limited |= member.hide_unapproved(page.events.iter_mut().collect()).await?;
                 let next = Some(Token::Member(page.next));
-                Ok(Batch { events: page.events, next, is_limited: page.is_limited })
+                Ok(Batch {
+                    events: page.events,
+                    next,
+                    is_limited: page.is_limited,
+                    has_gap: page.has_gap,
+                })
             }
             (Self::Resident(room, member), Some(Token::Member(cursor))) => {
                 let member = member.as_ref().filter(|member| member.owns(cursor));
@@ -125,7 +132,7 @@ impl Timeline {
             1..=MAX_LINKS => Some(Token::Below(below)),
             _ => Some(Token::Kept(member.keep_scrollback(below).await?)),
         };
-        Ok(Batch { events, next, is_limited })
+        Ok(Batch { events, next, is_limited, has_gap: false })
     }
 
     /// Those of the events that are redacted copies, although no obeyed redaction covers them.
@@ -227,7 +234,7 @@ fn after_event(
         None => end,
     };
     let (is_limited, last) = (is_limited || lack_answers(&approvals), room.id_at(end.back(1)));
-    Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited })
+    Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited, has_gap: false })
 }
 
 /// The events from `start` up to `end`, each with whether a user is shown it. Outliers are left out.
@@ -299,7 +306,7 @@ fn with_late_content(
     let Some(&given) = counts.last() else { return Ok(None) };
     let (events, is_limited) = judge_old(room, positions)?;
     let next = Token::After(LogCursor { last, print, given, epoch: room.timeline_epoch()? });
-    Ok(Some(Batch { events, next: Some(next), is_limited }))
+    Ok(Some(Batch { events, next: Some(next), is_limited, has_gap: false }))
 }
 
 /// The fingerprint of the log up to `end`.
@@ -334,7 +341,7 @@ fn handed_over(
     };
     let (events, lacks_some) = judge_old(room, positions)?;
     let is_limited = lacks_some || from.position < handover.first || handover.is_limited && is_last;
-    Ok(Batch { events, next: Some(next), is_limited })
+    Ok(Batch { events, next: Some(next), is_limited, has_gap: false })
 }
 
 /// A resident goes back through its log, which has every branch, however many there are.
@@ -356,7 +363,7 @@ fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result
     events.reverse();
     let next = (start > Position::FIRST)
         .then(|| Token::UpTo(room.id_at(start.back(1)), fingerprint(room, start)));
-    Ok(Batch { events, next, is_limited: wanted.is_none() || lacks_some })
+    Ok(Batch { events, next, is_limited: wanted.is_none() || lacks_some, has_gap: false })
 }
 
 fn judge(

@@ -29,6 +29,8 @@ pub struct TimelinePage {
     pub next: Cursor,
     /// Whether events between the cursor that was given and these are missing.
     pub is_limited: bool,
+    /// Whether a gap was open when they were read.
+    pub has_gap: bool,
 }
 
 impl Member {
@@ -52,7 +54,8 @@ impl Member {
                 events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-            Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited })
+            let has_gap = view.progress.gaps.iter().any(Option::is_some);
+            Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited, has_gap })
         })
         .await
     }

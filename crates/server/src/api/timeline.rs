@@ -202,7 +202,12 @@ impl Wanted {
         let events =
             batch.events.iter().zip(sources).filter(|(event, _)| event.is_shown || self.all);
         let (waiting, member) = match timeline {
-            Timeline::Member(member) => (0, Some(member.status())),
+            Timeline::Member(member) => {
+                // The gap may have closed since, with events that this answer lacks.
+                let mut status = member.status();
+                status.has_gap |= batch.has_gap;
+                (0, Some(status))
+            }
             Timeline::Resident(room, _) => (waiting_in(server, room), None),
         };
         Ok(Events {
