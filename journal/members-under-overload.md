@@ -21,7 +21,7 @@ a member then asks them nothing. It has not been measured in a storm.
 
 It was left out, since a hostile feeder gains by it. A feeder which has stalled several times may be left up to 10 s after its next stall, and not after 1.8. The member still says after 5 s that it is stale.
 
-## Four faults in filling gaps
+## Faults in filling gaps
 
 On 500 machines one member lacked 69 messages at the end. Its logs are gone, and the storm did not record `has_gap`, so **we do not know which of these it was**, if any.
 The first three have tests on real servers in `member_gaps.rs`, which all fail at `de0c3db4`. The fourth was found by reading.
