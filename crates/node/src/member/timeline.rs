@@ -29,6 +29,8 @@ pub struct TimelinePage {
     pub next: Cursor,
     /// Whether events between the cursor that was given and these are missing.
     pub is_limited: bool,
+    /// Whether a gap was open when they were read.
+    pub has_gap: bool,
 }
 
 impl Member {
@@ -52,7 +54,8 @@ impl Member {
                 events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-            Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited })
+            let has_gap = view.progress.gaps.iter().any(Option::is_some);
+            Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited, has_gap })
         });
         let mut page = reading.await?;
         self.hide_evading(page.events.iter_mut().collect()).await?;
@@ -185,7 +188,9 @@ fn take_over(
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
     let gaps = progress.gaps.iter().flatten();
-    positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
+    if let Some(earliest) = gaps.clone().min_by_key(|gap| gap.opened_at) {
+        positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &earliest.held)));
+    }
     let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
     Ok(Some((lacking, room.id_at(room.end().back(1)))))
 }
