@@ -54,7 +54,8 @@ It costs one request for each frame with a moderator's redaction, and a row for 
 - A member that lacks the kick obeys the redaction if the resident that it asks hides that kick. Asking the witnesses too would make every moderator depend on them.
 - A member asks nothing about a redaction that reaches only its own server. One earlier message gives its sender that reach on residents too, and asking would let witnesses keep an honest user from taking back its words.
 - The proofs end after 16 memberships of a sender and 32 steps for a frame, and a search after 4,096 events. A kick beyond that stays open.
-  With one walk for each redaction, a tester's 300 redactions between changes of profile held a feed up for 24 seconds.
+  With one walk for each redaction, a tester's 300 redactions between changes of profile held a feed up for 24 and 98 seconds.
+  With one for each frame, a redaction a second delayed messages by 14 seconds on links of 100 ms. So after a walk has failed, the next has two steps, or none if it would begin at the same membership.
 
 ## Far branches
 

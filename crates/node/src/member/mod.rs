@@ -167,6 +167,7 @@ pub struct Inner {
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
     cited: Mutex<reach::Cited>,
+    failed_proofs: Mutex<undone_kicks::FailedProofs>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -476,6 +477,7 @@ impl Member {
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             cited: Mutex::default(),
+            failed_proofs: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),

@@ -28,6 +28,11 @@ const MOST_SEARCHED: usize = 4096;
 /// How many such proofs and searches may hold up one frame. A kick that needs more stays open.
 const MOST_STEPS: usize = 2 * MOST_MEMBERSHIPS;
 const MAX_ANSWER_BYTES: usize = 64 * MAX_JUDGED;
+const MOST_FAILED: usize = 1024;
+
+/// The users whose kicks have stayed open, each with the `auth_events` of its last redaction. Proving the same
+/// again would hold up every frame.
+pub(super) type FailedProofs = HashMap<String, Vec<EventId>>;
 
 impl Member {
     /// Stores a frame's kicks and bans, whatever their users' power: a reset can undo a demotion too. If we
@@ -136,7 +141,14 @@ impl Member {
         });
         let kicks = reading.await?;
         let (mut open, mut event) = (kicks.clone(), redaction.clone());
-        for _ in 0..MOST_MEMBERSHIPS {
+        let cited = redaction.pdu.auth_events();
+        let most = match self.failed_proofs.lock().get(user) {
+            None => MOST_MEMBERSHIPS,
+            Some(then) if then == cited => 0,
+            // That is enough for a new join, and the membership that it replaces.
+            Some(_) => 2,
+        };
+        for _ in 0..most {
             if open.is_empty() || steps.next().is_none() {
                 break;
             }
@@ -150,6 +162,11 @@ impl Member {
                 open = &open - &self.known_ancestors(frame, event.pdu.id(), open.clone()).await?;
             }
             event = earlier;
+        }
+        match (open.is_empty(), &mut *self.failed_proofs.lock()) {
+            (true, failed) => _ = failed.remove(user),
+            (false, failed) if failed.len() >= MOST_FAILED => failed.clear(),
+            (false, failed) => _ = failed.insert(user.into(), cited.into()),
         }
         for kick in &kicks - &open {
             let key = self.kick_key(user, kick.as_bytes());
