@@ -42,7 +42,9 @@ impl EventFinder {
         let is_replica = rooms.context().is_replica(&asker.name);
         let is_reader = |room: &RoomHandle| is_replica || self.is_reader(room, &asker.name);
         let (mut all, last) = (rooms.all(), self.last_room.lock().clone());
-        all.sort_by_cached_key(|room| (!is_reader(room), Some(room.room_id()) != last.as_ref()));
+        // A room with a server that speaks only Matrix is never idle, so the usual question loads none.
+        let is_last = |room: &RoomHandle| Some(room.room_id()) == last.as_ref();
+        all.sort_by_cached_key(|room| (room.is_idle(), !is_reader(room), !is_last(room)));
         for room in all {
             if !is_reader(&room) {
                 self.update_readers(&room).await;

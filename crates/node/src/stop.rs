@@ -29,7 +29,8 @@ impl Stop {
 
     /// Runs a task until it ends or the server stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        tokio::spawn(self.token.clone().run_until_cancelled_owned(task));
+        // Unboxed, the task would take its size twice.
+        tokio::spawn(self.token.clone().run_until_cancelled_owned(Box::pin(task)));
     }
 
     /// A token that is cancelled when the server stops, and can be cancelled earlier by itself.

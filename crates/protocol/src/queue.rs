@@ -88,6 +88,12 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Frees the memory that earlier jobs have left behind.
+    pub fn shrink(&mut self) {
+        self.lanes.iter_mut().filter(|lane| lane.is_empty()).for_each(BTreeMap::clear);
+        self.weights.shrink_to_fit();
+    }
+
     /// Whether nothing waits, but joins come so fast that some soon will.
     pub fn awaits_many_joins(&self, now: Time) -> bool {
         let oldest = self.join_arrivals.get(HIGH_JOIN_RATE_JOBS - 1);

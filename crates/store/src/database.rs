@@ -19,8 +19,7 @@ use crate::syncing::{Syncing, Unsynced};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
-/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
-/// and gets its size only after that read. `secure_delete` zeroes the space of whatever is deleted or overwritten.
+/// `secure_delete` zeroes the space of whatever is deleted or overwritten.
 const SETUP: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 8192;
@@ -28,13 +27,17 @@ const SETUP: &str = "
     PRAGMA fullfsync = ON;
     PRAGMA journal_mode = WAL;
     PRAGMA journal_size_limit = 8388608;
-    PRAGMA cache_size = 2;
-    PRAGMA shrink_memory;
-    PRAGMA user_version;
-    PRAGMA cache_size = -2048;
     PRAGMA soft_heap_limit = 16777216;
     PRAGMA secure_delete = ON;
     PRAGMA cell_size_check = ON;";
+
+/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
+/// and gets its size only after that read. This follows the first checkpoint, which empties it too.
+const SIZE_CACHE: &str = "
+    PRAGMA cache_size = 2;
+    PRAGMA shrink_memory;
+    PRAGMA user_version;
+    PRAGMA cache_size = -2048;";
 
 /// All tables share `blobs`, whose columns are the table, the key and the value.
 const SCHEMA: &str = "
@@ -167,6 +170,7 @@ impl Database {
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
+        connection.execute_batch(SIZE_CACHE).map_err(to_io)?;
         Ok(Self::over(connection, path))
     }
 

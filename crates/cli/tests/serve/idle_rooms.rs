@@ -285,3 +285,19 @@ fn a_replica_without_a_user_is_told_who_was_heard_while_its_room_is_unloaded() {
         room["caught_up"] == true && room["loaded"] == false
     });
 }
+
+#[test]
+fn a_request_for_an_event_of_a_loaded_room_loads_no_other() {
+    let mut scene = two_residents();
+    let player = scene.add_player();
+    (0..20).for_each(|_| drop(create(&scene.residents[0])));
+    let mut node = scene.residents.remove(0);
+    stop(&mut node);
+    let node = node.with("--set", "limits.idle_room_ms=100000000").started();
+    node.wait_until_ready();
+    let event = json!({"sender": node.user("admin"), "type": "m.room.message", "content": {}});
+    let sent = node.in_room(&scene.room_id, "send", event);
+    let path = format!("/_matrix/federation/v1/event/{}", sent.json["event_id"].as_str().unwrap());
+    player.server.ask(player.server.client.get(&node.name, path)).unwrap();
+    assert_eq!(metric(&node, "loaded_rooms"), 1);
+}

@@ -80,7 +80,7 @@ impl World {
             let room = Resident::new((&name, now), (&events, log), timers, first);
             Node {
                 room: room.into(),
-                sync: RoomSync::new(now, name, &[], timers.clone(), second).into(),
+                sync: RoomSync::new(now, name, &[], timers, second).into(),
                 sync_inbox: Inbox::default(),
                 dummy_inbox: Inbox::default(),
                 far_events: FarEvents::default(),

@@ -118,7 +118,7 @@ impl Author {
     }
 
     fn find_room(&self, is_wanted: impl Fn(&Pdu) -> bool) -> Option<RoomHandle> {
-        self.rooms.all().into_iter().find(|room| is_wanted(room.create()))
+        self.rooms.matching(|room| is_wanted(room.create())).into_iter().next()
     }
 
     fn create_event(&self, new: &NewRoom, nonce: Option<String>) -> Result<Pdu, JobError> {

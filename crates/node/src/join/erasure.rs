@@ -2,6 +2,7 @@
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::Timers;
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use super::{Join, SavedJoin};
@@ -10,10 +11,18 @@ use crate::rooms::{Rooms, idle, member_erasures};
 use crate::{JobError, LiveRoom, Priority, Records, RoomHandle, errors};
 
 /// Follows the redactions in a member's timeline, for as long as the join quotes any words.
-pub(super) async fn follow_member(join: &Join, member: &Member, records: &Records) {
+pub(super) async fn follow_member(
+    join: &Join,
+    member: &Member,
+    records: &Records,
+    turn: &Mutex<()>,
+) {
     // Finding the quoted events would slow a start with many rooms, and few rooms have an erasure.
     let (moved, room_id) = (member.until_timeline_moves(), join.room_id.clone());
-    if records.run(move |it| member_erasures::exist(it, &room_id)).await.is_ok_and(|it| !it) {
+    let turn = turn.lock().await;
+    let has_erasures = records.run(move |it| member_erasures::exist(it, &room_id)).await;
+    drop(turn);
+    if has_erasures.is_ok_and(|it| !it) {
         moved.await;
     }
     while let Some(quoted) = erasable(join) {

@@ -74,7 +74,11 @@ pub struct Joins {
     members: Members,
     residency: Residency,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
+    /// For the joins in stage 1.
+    places: Arc<tokio::sync::Semaphore>,
     history_turn: tokio::sync::Mutex<()>,
+    /// At a start, thousands of joins would otherwise take a thread each to look for erasures.
+    erasures_turn: tokio::sync::Mutex<()>,
     /// A join is begun and is saved either before a deletion, or after it.
     deleting: tokio::sync::RwLock<()>,
     failed_auto_joins: Mutex<BTreeMap<String, String>>,
@@ -90,7 +94,9 @@ impl Joins {
             members,
             residency,
             by_room,
+            places: Arc::new(tokio::sync::Semaphore::new(MAX_JOINS)),
             history_turn,
+            erasures_turn: Default::default(),
             deleting,
             failed_auto_joins,
         }
@@ -502,9 +508,7 @@ impl Joins {
         if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
             return Err(JoinError::Contacts);
         }
-        if joins.values().filter(|join| !join.has_passed_stage_1()).count() >= MAX_JOINS {
-            return Err(JoinError::TooMany);
-        }
+        let place = self.places.clone().try_acquire_owned().map_err(|_| JoinError::TooMany)?;
         let lost = earlier.iter().filter_map(|join| join.status());
         for lost in lost.filter(|status| status.withdrawn == Some(Withdrawal::Lost)) {
             if request.via.iter().any(|name| !lost.held_by.contains(name)) {
@@ -513,7 +517,8 @@ impl Joins {
         }
         let join = Join::new(room_id.into(), user, self.parts.records.clone());
         joins.insert(join.room_id.clone(), join.clone());
-        let new = stages::NewJoin { join: join.clone(), user: user.into(), request, earlier };
+        let new =
+            stages::NewJoin { join: join.clone(), user: user.into(), request, earlier, place };
         self.parts.stop.spawn(new.run(self.clone(), plain));
         Ok(join)
     }

@@ -63,13 +63,9 @@ impl Join {
         self.progress.borrow().as_ref()?.as_ref().ok().map(read)
     }
 
-    pub(super) fn has_passed_stage_1(&self) -> bool {
-        self.read(|_| ()).is_some()
-    }
-
     /// Where the join stands, once stage 1 has passed.
     pub fn status(&self) -> Option<JoinStatus> {
-        self.saved().map(|saved| saved.status)
+        self.read(|saved| saved.status.clone())
     }
 
     /// The whole state at the join, once stage 2 has passed and until stage 3 has.

@@ -9,6 +9,7 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::join::residency::{HeadStart, Residence};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::remove_if_there;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::newcomer::holders_of;
@@ -58,6 +59,8 @@ pub(super) struct NewJoin {
     pub request: JoinRequest,
     /// The room's earlier join. It goes on until this one has passed stage 1.
     pub earlier: Option<Arc<Join>>,
+    /// Its place among the joins in stage 1.
+    pub place: OwnedSemaphorePermit,
 }
 
 impl NewJoin {
@@ -66,7 +69,8 @@ impl NewJoin {
         let outcome = self.join.ended.run_until_cancelled(stage_1).await;
         let outcome =
             outcome.unwrap_or_else(|| Err(JobError::not_found("the join is forgotten").into()));
-        let Self { join, earlier, .. } = self;
+        let Self { join, earlier, place, .. } = self;
+        drop(place);
         let room = join.room_id.as_str();
         count_join(&joins, &outcome);
         match &outcome {
@@ -85,11 +89,12 @@ impl NewJoin {
             }
         }
         join.conclude_stage_1(outcome);
-        carry_on(joins, plain, join).await;
+        // This task is much larger than what has to stay.
+        joins.parts.stop.spawn(carry_on(joins.clone(), plain, join));
     }
 
     async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<SavedJoin, JoinError> {
-        let Self { join, user, request, earlier } = self;
+        let Self { join, user, request, earlier, .. } = self;
         let parts = &joins.parts;
         let contacts = request.via.clone();
         let subject = (&join.room_id, user.as_str());
@@ -161,8 +166,10 @@ impl NewJoin {
             }
             None => drop(joins.members.forget(&join.room_id).await.map_err(JobError::from)?),
         }
-        join.store(saved.clone()).await?;
-        Ok(saved)
+        // The copy is the one to keep, since it has no spare capacity.
+        let kept = saved.clone();
+        join.store(saved).await?;
+        Ok(kept)
     }
 
     async fn save_verified(
@@ -275,7 +282,8 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
         let check = Box::pin(cross_check::run(parts, &join, member.as_ref()));
         if let Some(member) = &member {
             let erase_and_check = async {
-                tokio::join!(erasure::follow_member(&join, member, &parts.records), check);
+                let turn = &joins.erasures_turn;
+                tokio::join!(erasure::follow_member(&join, member, &parts.records, turn), check);
                 std::future::pending().await
             };
             tokio::select! {

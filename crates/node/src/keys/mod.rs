@@ -52,6 +52,8 @@ struct Store {
     default_notaries: Vec<ServerName>,
     /// The rooms whose keys somebody holds. Before version 12, several create events can claim one ID.
     rooms: Mutex<HashMap<RoomId, Vec<Weak<room::Shared>>>>,
+    /// No less than the bytes of spare documents in all those rooms.
+    spare_bound: Mutex<usize>,
     /// The keys that events lacked while their room was unknown.
     missing: Mutex<MissingKeys>,
     /// Changes whenever some room's notaries are found to have signed another key.
@@ -108,6 +110,7 @@ impl KeyStore {
             rooms_on_own_sources: settings.federation.ignore_notaries_in.clone(),
             default_notaries: default_notaries.cloned().collect(),
             rooms: Mutex::default(),
+            spare_bound: Mutex::default(),
             missing: Mutex::default(),
             searches: Mutex::default(),
             notarised: watch::Sender::default(),

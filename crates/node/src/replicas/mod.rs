@@ -181,8 +181,8 @@ impl Replicas {
     pub fn awaited(&self) -> Vec<ServerName> {
         let Shared { rooms, syncing, inventory, .. } = &*self.0;
         let mut names = BTreeSet::from_iter(inventory.lock().awaited().cloned());
-        let behind = rooms.all().into_iter().filter(|it| it.summary().standing == Standing::Behind);
-        names.extend(behind.flat_map(|room| syncing.room(&room).awaited()));
+        let behind = rooms.matching(|it| it.summary().standing == Standing::Behind);
+        names.extend(behind.iter().flat_map(|room| syncing.room(room).awaited()));
         self.0.in_sync.peek(|it| names.extend(it.awaited().cloned()));
         names.into_iter().collect()
     }

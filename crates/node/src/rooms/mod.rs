@@ -38,8 +38,8 @@ mod unloading;
 pub mod unread_events;
 mod warming;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{Pdu, RoomId, RoomVersion};
@@ -48,7 +48,7 @@ pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Loss;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 pub(crate) use self::banned::banned_users;
 pub(crate) use self::claim::whom_to_ask;
@@ -114,6 +114,19 @@ struct Registry {
     /// These are unheld.
     handles: BTreeMap<RoomId, RoomHandle>,
     additions: watch::Sender<()>,
+    /// Each is rung when its room is added. A member's join waits for good, and must not wake for other rooms.
+    awaited: HashMap<RoomId, Weak<Notify>>,
+}
+
+impl Registry {
+    fn bell_of(&mut self, room_id: &RoomId) -> Arc<Notify> {
+        if self.awaited.len() == self.awaited.capacity() {
+            self.awaited.retain(|_, bell| bell.strong_count() > 0);
+        }
+        let bell = self.awaited.get(room_id).and_then(Weak::upgrade).unwrap_or_default();
+        self.awaited.insert(room_id.clone(), Arc::downgrade(&bell));
+        bell
+    }
 }
 
 impl Rooms {
@@ -158,7 +171,7 @@ impl Rooms {
 
     /// Every room that is idle now, and then each room that is unloaded.
     pub(crate) fn unloadings(&self) -> mpsc::UnboundedReceiver<RoomHandle> {
-        self.open_rooms.unloadings(self.all().into_iter().filter(RoomHandle::is_idle).collect())
+        self.open_rooms.unloadings(self.matching(RoomHandle::is_idle))
     }
 
     /// Changes whenever a room is added.
@@ -169,12 +182,15 @@ impl Rooms {
     /// Waits until a room is held, and is not [closed](RoomHandle::closed). The result is
     /// [unheld](RoomHandle::unheld).
     pub(crate) async fn once_held(&self, room_id: &RoomId) -> RoomHandle {
-        let mut additions = self.additions();
         loop {
-            if let Some(room) = self.get_unheld(room_id).filter(|it| !it.is_closed()) {
-                return room;
-            }
-            let _ = additions.changed().await;
+            let added = {
+                let mut registry = self.registry.write();
+                match registry.handles.get(room_id).filter(|it| !it.is_closed()) {
+                    Some(room) => return room.clone(),
+                    None => registry.bell_of(room_id).notified_owned(),
+                }
+            };
+            added.await;
         }
     }
 
@@ -261,7 +277,12 @@ impl Rooms {
     /// Every room, in the order of their IDs. None is unloaded while its handle is kept, so a loop that
     /// runs a job in each must drop them as it goes.
     pub fn all(&self) -> Vec<RoomHandle> {
-        self.registry.read().handles.values().map(RoomHandle::held).collect()
+        self.matching(|_| true)
+    }
+
+    /// Those of [`all`](Self::all) that pass a quick test, which must not look up any room.
+    pub fn matching(&self, test: impl Fn(&RoomHandle) -> bool) -> Vec<RoomHandle> {
+        self.registry.read().handles.values().filter(|it| test(it)).map(RoomHandle::held).collect()
     }
 
     /// Whether every room passes a quick test, which must not look up any room.
@@ -363,6 +384,9 @@ impl Rooms {
         let mut registry = self.registry.write();
         registry.handles.insert(handle.room_id().into(), handle.clone());
         registry.additions.send_replace(());
+        if let Some(bell) = registry.awaited.remove(handle.room_id()).and_then(|it| it.upgrade()) {
+            bell.notify_waiters();
+        }
         handle.held()
     }
 }

@@ -46,7 +46,7 @@ impl RoomSync {
     pub(super) fn new(context: &Context, room: &RoomHandle) -> Self {
         let (settings, random) = (&context.settings, Random::from_rng(&mut rand::rng()));
         let (name, replicas) = (settings.name.clone(), settings.replica_names());
-        let machine = protocol::RoomSync::new(now(), name, &replicas, Timers::DEFAULT, random);
+        let machine = protocol::RoomSync::new(now(), name, &replicas, &Timers::DEFAULT, random);
         // A room that has only just been created has lost nothing.
         let is_new = room.summary().standing.is_caught_up() && !room.has_been_idle();
         let recovered = if is_new { newest_loss(&context.losses, room.room_id()) } else { 0 };

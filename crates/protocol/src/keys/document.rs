@@ -23,10 +23,10 @@ pub struct KeyDocument(Arc<Parsed>);
 
 #[derive(Debug)]
 struct Parsed {
-    json: String,
+    json: Box<str>,
     server: String,
     valid_until_ms: i64,
-    keys: Vec<ListedKey>,
+    keys: Box<[ListedKey]>,
 }
 
 /// One of the keys in a [`KeyDocument`].
@@ -241,7 +241,7 @@ impl KeyDocument {
             keys: keys.collect(),
             server: shape.server_name,
             valid_until_ms: shape.valid_until_ts,
-            json,
+            json: json.as_str().into(),
         })))
     }
 }

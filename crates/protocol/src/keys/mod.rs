@@ -15,6 +15,8 @@ mod slots;
 pub use appointment::Appointment;
 pub use document::{KeyDocument, ListedKey, MAX_DOCUMENT_BYTES, MAX_PUBLISHED_BYTES, RetiredKey};
 pub use missing::{MissingKey, MissingKeys};
-pub use notarised::{NOTARIES_FIELD, NotarisedKeys, notaries_of, spare_limit};
+pub use notarised::{
+    MAX_SPARE_BYTES_IN_ALL, NOTARIES_FIELD, NotarisedKeys, notaries_of, spare_limit,
+};
 pub use searches::Searches;
 pub use slots::FetchSlots;

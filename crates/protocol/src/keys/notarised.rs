@@ -17,7 +17,7 @@ const MAX_NOTARY_KEYS: usize = 256;
 /// The most that a room holds of documents that no stored event needs. The oldest go first.
 const MAX_SPARE_BYTES: usize = 32 << 20;
 /// The same for all rooms together. The room that holds most gives way, so no other loses by it.
-const MAX_SPARE_BYTES_IN_ALL: usize = 2 * MAX_SPARE_BYTES;
+pub const MAX_SPARE_BYTES_IN_ALL: usize = 2 * MAX_SPARE_BYTES;
 
 /// How many bytes of spare documents each room may keep, if the rooms hold these and that is too much.
 pub fn spare_limit(mut held: Vec<usize>) -> Option<usize> {
@@ -244,6 +244,11 @@ impl NotarisedKeys {
         let arrivals = self.arrivals.iter().enumerate().rev();
         let place = arrivals.filter(|(_, (name, _))| *name == *server).nth(newer).map(|it| it.0);
         self.spare_bytes -= place.and_then(|it| self.arrivals.remove(it)).map_or(0, |it| it.1);
+        // Emptied collections keep their memory, and a room mostly has no spare document.
+        if self.spare.is_empty() {
+            self.spare.clear();
+            self.arrivals.shrink_to_fit();
+        }
     }
 
     fn drop_oldest_spare(&mut self) {

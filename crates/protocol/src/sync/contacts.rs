@@ -30,9 +30,9 @@ const ROTATION: u32 = 16;
 /// A partner that has no free gossip link after this many dials makes room for another.
 const MAX_DIALS: u32 = 3;
 
-/// One room's contacts.
+/// One room's contacts. They are boxed, since a map has room for eleven at once and most rooms have few.
 #[derive(Default)]
-pub struct Contacts(pub(super) BTreeMap<ServerName, Contact>);
+pub struct Contacts(pub(super) BTreeMap<ServerName, Box<Contact>>);
 
 pub(super) struct Contact {
     pub is_replica: bool,
@@ -159,7 +159,7 @@ impl Contacts {
         if !self.0.contains_key(name) && self.named(|it| !it.is_replica).count() >= MAX_CONTACTS {
             self.least_useful(random).map(|name| self.0.remove(&name));
         }
-        self.0.entry(name.clone()).or_insert_with(|| Contact::new(timers))
+        self.0.entry(name.clone()).or_insert_with(|| Box::new(Contact::new(timers)))
     }
 
     fn least_useful(&self, random: &mut Random) -> Option<ServerName> {

@@ -36,7 +36,7 @@ const MOST_QUEUEING: u32 = 6;
 
 /// The sync of one room with the other servers that hold it.
 pub struct RoomSync {
-    timers: Timers,
+    timers: &'static Timers,
     random: Random,
     own_name: ServerName,
     contacts: Contacts,
@@ -66,12 +66,12 @@ impl RoomSync {
         now: Now,
         own_name: ServerName,
         replicas: &[ServerName],
-        timers: Timers,
+        timers: &'static Timers,
         mut random: Random,
     ) -> Self {
         let mut contacts = Contacts::default();
         for name in replicas {
-            contacts.add(name, &timers, &mut random).is_replica = true;
+            contacts.add(name, timers, &mut random).is_replica = true;
         }
         Self {
             timers,
@@ -107,7 +107,7 @@ impl RoomSync {
             Input::HeardFrom { name, has_news } => {
                 self.add(&name);
                 let contact = self.contacts.0.get_mut(&name);
-                contact.into_iter().for_each(|it| it.heard(now, has_news, &self.timers));
+                contact.into_iter().for_each(|it| it.heard(now, has_news, self.timers));
             }
             Input::Ask(name) => self.ask(&name),
             Input::Queueing { name, is_queued } => self.note_queueing(&name, is_queued),
@@ -197,7 +197,7 @@ impl RoomSync {
     pub fn is_whole(&self, has_posted: bool) -> bool {
         self.shows(|it| {
             let has_all_there_is = !it.replicas.is_empty() && it.has_heard_all_replicas();
-            it.has_whole_source(&self.timers) || has_posted && has_all_there_is
+            it.has_whole_source(self.timers) || has_posted && has_all_there_is
         })
     }
 
@@ -210,7 +210,7 @@ impl RoomSync {
 
     /// Whether the room is catching up, and has heard enough.
     pub fn is_caught_up(&self) -> bool {
-        self.shows(|evidence| readiness::is_caught_up(evidence, &self.timers))
+        self.shows(|evidence| readiness::is_caught_up(evidence, self.timers))
     }
 
     fn awaits(&self, contact: &Contact) -> bool {
@@ -227,7 +227,7 @@ impl RoomSync {
     }
 
     fn add(&mut self, name: &ServerName) -> Option<&mut Contact> {
-        (*name != self.own_name).then(|| self.contacts.add(name, &self.timers, &mut self.random))
+        (*name != self.own_name).then(|| self.contacts.add(name, self.timers, &mut self.random))
     }
 
     fn ask(&mut self, name: &ServerName) {
@@ -255,8 +255,8 @@ impl RoomSync {
 
     /// A room that has just been loaded may have none yet, and then tells some other contacts.
     fn tell_partners(&mut self) {
-        let has_partner = self.contacts.0.values().any(Contact::is_partner);
-        let is_told = |it: &&mut Contact| match has_partner {
+        let has_partner = self.contacts.0.values().any(|it| it.is_partner());
+        let is_told = |it: &&mut Box<Contact>| match has_partner {
             true => it.is_partner(),
             false => it.is_sharing() || it.is_syncing && it.outcome.is_none() && !it.is_guess,
         };
@@ -320,7 +320,7 @@ impl RoomSync {
     }
 
     fn start_over(&mut self, need: Need) {
-        self.contacts.0.values_mut().for_each(Contact::start_over);
+        self.contacts.0.values_mut().for_each(|it| it.start_over());
         (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
         self.transfers = Transfers::default();
         self.queued = Duration::ZERO;
@@ -331,7 +331,7 @@ impl RoomSync {
     }
 
     fn record(&mut self, report: &Report) {
-        let former = self.contacts.record(self.now, report, &self.timers, &mut self.random);
+        let former = self.contacts.record(self.now, report, self.timers, &mut self.random);
         self.actions.extend(former.map(Action::HangUp));
         if report.outcome == (Outcome::UpToDate { is_whole: true })
             && self.residents_of_replicas.remove(&report.name).is_some()
@@ -340,7 +340,7 @@ impl RoomSync {
         }
         if self.contacts.0.get(&report.name).is_some_and(|it| self.awaits(it)) {
             let soon = self.now.time + self.timers.replicas.insisting;
-            let hurry = |it: &mut Contact| it.not_before = it.not_before.min(soon);
+            let hurry = |it: &mut Box<Contact>| it.not_before = it.not_before.min(soon);
             let contact = self.contacts.0.get_mut(&report.name);
             contact.filter(|_| report.outcome != Outcome::Unhelpful).map(hurry);
         }
@@ -367,7 +367,7 @@ impl RoomSync {
         let contacts = &mut self.contacts.0;
         self.transfers.retain(|name| contacts.get(name).is_some_and(|it| !stands_back(it)));
         let trust = |name: &ServerName| (contacts[name].is_replica, contacts[name].is_chosen);
-        for name in self.transfers.pass_on(self.now, &self.timers, trust) {
+        for name in self.transfers.pass_on(self.now, self.timers, trust) {
             contacts.entry(name).and_modify(|it| it.is_urgent = true);
         }
     }
@@ -506,7 +506,7 @@ impl RoomSync {
     fn shows(&self, question: impl FnOnce(&Evidence) -> bool) -> bool {
         let Some((need, since)) = self.need else { return false };
         let outcomes = |wanted: fn(&Contact) -> bool| {
-            Vec::from_iter(self.contacts.0.values().filter(|it| wanted(it)).map(Contact::evidence))
+            Vec::from_iter(self.contacts.0.values().filter(|it| wanted(it)).map(|it| it.evidence()))
         };
         let later = self.lost.as_ref().map_or(&[][..], |it| &it.later_replicas);
         let outcomes_but = |wanted: fn(&Contact) -> bool, names: &[ServerName]| {

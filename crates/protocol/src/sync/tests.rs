@@ -22,7 +22,7 @@ impl Bench {
     fn new(replicas: &[&str], joined: &[&str], need: Option<Need>) -> Self {
         let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| ServerName::from(*it)));
         let (now, random) = (Now::default(), Random::seed_from_u64(1));
-        let mut sync = RoomSync::new(now, "us".into(), &names(replicas), Timers::DEFAULT, random);
+        let mut sync = RoomSync::new(now, "us".into(), &names(replicas), &Timers::DEFAULT, random);
         need.into_iter().for_each(|need| sync.handle(now, Input::CatchUp(need)));
         Self { sync, now, joined: names(joined), asked: Vec::new(), caught_up_at: None }
     }

@@ -10,7 +10,9 @@ use parking_lot::{Mutex, RwLock};
 use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, Signature, SignatureError};
 use roomstate_federation::{KeyDocument, now, sleep_until};
 use roomstate_protocol::Timers;
-use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys, spare_limit};
+use roomstate_protocol::keys::{
+    Appointment, MAX_SPARE_BYTES_IN_ALL, MissingKeys, NotarisedKeys, spare_limit,
+};
 use roomstate_store::Database;
 use sha2::{Digest, Sha256};
 
@@ -260,15 +262,12 @@ impl RoomKeys {
         let mut new = 0;
         for json in documents.iter().map(AsRef::as_ref) {
             let is_new = match self.notarised() {
-                Some(notarised) => notarised.write().offer(json),
+                Some(notarised) => self.offer_notarised(notarised, json),
                 None => match KeyDocument::parse(json) {
                     Some(document) => self.store.keyring().offer(&document).await,
                     None => false,
                 },
             };
-            if is_new && self.has_notaries() {
-                self.limit_spare_in_all_rooms();
-            }
             new += usize::from(is_new);
             tokio::task::coop::consume_budget().await;
         }
@@ -398,8 +397,23 @@ impl RoomKeys {
         self.is_create(event) && !event.version().room_id_is_create_id()
     }
 
+    fn offer_notarised(&self, notarised: &RwLock<NotarisedKeys>, json: &str) -> bool {
+        let mut keys = notarised.write();
+        let (before, is_new, after) = (keys.spare_bytes(), keys.offer(json), keys.spare_bytes());
+        drop(keys);
+        if after > before {
+            self.limit_spare_in_all_rooms(after - before);
+        }
+        is_new
+    }
+
     /// Anybody who knows the IDs of rooms can bring each of them the same documents.
-    fn limit_spare_in_all_rooms(&self) {
+    fn limit_spare_in_all_rooms(&self, added_bytes: usize) {
+        let mut bound = self.store.0.spare_bound.lock();
+        *bound += added_bytes;
+        if *bound <= MAX_SPARE_BYTES_IN_ALL {
+            return;
+        }
         let rooms =
             Vec::from_iter(self.store.0.rooms.lock().values().flatten().filter_map(Weak::upgrade));
         let rooms = || rooms.iter().filter_map(|room| room.notarised.as_ref());
@@ -407,6 +421,7 @@ impl RoomKeys {
             let greedy = rooms().filter(|it| it.read().spare_bytes() > bytes);
             greedy.for_each(|it| it.write().limit_spare(bytes));
         }
+        *bound = rooms().map(|it| it.read().spare_bytes()).sum();
     }
 
     fn is_create(&self, event: &Pdu) -> bool {

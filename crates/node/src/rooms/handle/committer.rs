@@ -59,6 +59,11 @@ impl Committer {
         line.is_busy
     }
 
+    /// Frees the memory that earlier groups have left behind.
+    pub fn shrink(&self) {
+        self.line.lock().waiting.shrink_to_fit();
+    }
+
     /// How long the last sync took.
     pub fn sync_time(&self) -> Duration {
         self.line.lock().sync_time

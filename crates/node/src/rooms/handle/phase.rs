@@ -229,6 +229,8 @@ impl RoomHandle {
         drop(phase);
         let memory = loaded.room.close();
         self.0.lasting.lock().memory = Some(memory);
+        self.0.inbox.lock().queue.shrink();
+        self.0.committer.shrink();
         note.store(&self.0.context, self.room_id(), keys);
         self.0.open_rooms.tell_of_unloading(self);
         tracing::debug!(room = self.room_id().as_str(), "unloaded");
