@@ -19,7 +19,7 @@ use tempfile::TempDir;
 use super::harbor::Harbor;
 use super::joining::scene::load;
 use super::report::{Report, Target, quantile};
-use super::server::Server;
+use super::server::{Cores, Server};
 use crate::loopback::{eventually, free_port};
 
 const ROOMS: f64 = 10_000.0;
@@ -50,12 +50,15 @@ impl Node {
         witness: Option<String>,
         settings: &[&str],
     ) -> Result<Self> {
+        let makes_rooms = settings == SETTING_UP && witness.is_none();
+        let cores = if makes_rooms { Cores::Any(4) } else { Cores::Pinned(core) };
         let always = ["limits.rooms=1000000", "limits.rooms_kept_loaded=0"];
         let settings = always.iter().chain(settings).flat_map(|it| ["--set", it]);
         let mut arguments =
             Vec::from_iter(["--trial", "--listen", &name].into_iter().chain(settings));
         arguments.extend(witness.iter().flat_map(|it| ["--witness", it]));
-        let server = Server::launch(&name, folder, &Keys::default(), core, &arguments)?.ready()?;
+        let server =
+            Server::launch_on(&name, folder, &Keys::default(), cores, &arguments)?.ready()?;
         Ok(Self { server, name, core, witness })
     }
 
@@ -142,6 +145,7 @@ pub fn run(harbor: &Harbor, scale: f64, seed: u64, report: &mut Report) -> Resul
     })?;
     report.figure("rooms that both servers hold", count as f64, "");
     [&first, &second].into_iter().try_for_each(|it| it.until_idle(0.0))?;
+    report.figure("idle after making those joins on four threads: memory", memory(&second)?, "MiB");
 
     let first = first.restart(|folder| {
         roomstate_node::preload(&folder.path().join("data"), harbor.keys.clone(), |log| {

@@ -179,6 +179,11 @@ impl List {
         wanted: &BTreeMap<RoomId, T>,
         tag_of: impl Fn(&T) -> Option<Tag>,
     ) -> (Question, bool) {
+        // Mostly nothing has changed, which shows without looking any room up.
+        let listed = self.rooms.iter().map(|(id, tag)| (id, *tag));
+        if listed.eq(wanted.iter().map(|(id, it)| (id, tag_of(it)))) {
+            return (Question { list: self.digest, ..Question::default() }, true);
+        }
         let gone = self.rooms.keys().filter(|id| !wanted.contains_key(*id));
         let remove = Vec::from_iter(gone.take(MAX_CHANGES).cloned());
         let new = wanted.iter().filter(|(id, it)| self.get(id) != Some(tag_of(it)));

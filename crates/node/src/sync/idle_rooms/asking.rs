@@ -180,7 +180,7 @@ impl Asker {
             };
             self.list.apply(&question);
             if !answer.is_list_lost {
-                self.take(&answer, asked_at);
+                self.take(&answer, asked_at, is_all);
                 self.take_heard(&answer, asked_at);
             } else if !std::mem::take(&mut may_begin_anew) {
                 self.list = List::default();
@@ -207,10 +207,10 @@ impl Asker {
     }
 
     /// Acts on an answer, which says nothing of the rooms that the server has yet to be told.
-    fn take(&mut self, answer: &Answer, asked_at: Time) {
+    fn take(&mut self, answer: &Answer, asked_at: Time, is_told_all: bool) {
         let (list, hearings) = (&self.list, &self.syncing.context().hearings);
         for (room_id, entry) in
-            self.entries.iter_mut().filter(|(id, it)| list.get(id) == Some(it.tag))
+            self.entries.iter_mut().filter(|(id, it)| is_told_all || list.get(id) == Some(it.tag))
         {
             let reply = match answer.rooms.get(room_id) {
                 None if entry.tag.is_some() => Reply::NothingNew,
