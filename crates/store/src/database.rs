@@ -19,7 +19,8 @@ use crate::syncing::{Syncing, Unsynced};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
-/// `secure_delete` zeroes the space of whatever is deleted or overwritten.
+/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
+/// and gets its size only after that read. `secure_delete` zeroes the space of whatever is deleted or overwritten.
 const SETUP: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 8192;
@@ -27,17 +28,13 @@ const SETUP: &str = "
     PRAGMA fullfsync = ON;
     PRAGMA journal_mode = WAL;
     PRAGMA journal_size_limit = 8388608;
-    PRAGMA soft_heap_limit = 16777216;
-    PRAGMA secure_delete = ON;
-    PRAGMA cell_size_check = ON;";
-
-/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
-/// and gets its size only after that read. This follows the first checkpoint, which empties it too.
-const SIZE_CACHE: &str = "
     PRAGMA cache_size = 2;
     PRAGMA shrink_memory;
     PRAGMA user_version;
-    PRAGMA cache_size = -2048;";
+    PRAGMA cache_size = -2048;
+    PRAGMA soft_heap_limit = 16777216;
+    PRAGMA secure_delete = ON;
+    PRAGMA cell_size_check = ON;";
 
 /// All tables share `blobs`, whose columns are the table, the key and the value.
 const SCHEMA: &str = "
@@ -170,7 +167,6 @@ impl Database {
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
-        connection.execute_batch(SIZE_CACHE).map_err(to_io)?;
         Ok(Self::over(connection, path))
     }
 
@@ -248,7 +244,8 @@ impl Database {
             return Err(damage("rows are missing"));
         }
         // Otherwise a look-up could miss a record, or a write take a page that is in use.
-        self.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
+        // Without `main`, SQLite opens an empty temporary database to check, and keeps its 180 KB.
+        self.query("PRAGMA main.quick_check(1)", [], |row| match row.get_ref(0) {
             Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
             _ => Err(damage("a B-tree is out of order")),
         })
@@ -730,4 +727,17 @@ fn to_io(error: rusqlite::Error) -> io::Error {
 
 fn copy_of(error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checking_a_file_opens_no_second_database() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database::open_checked(&folder.path().join("room.db")).unwrap();
+        let count = "SELECT count(*) FROM pragma_database_list";
+        assert_eq!(database.connection.query_row(count, [], |row| row.get(0)), Ok(1));
+    }
 }
