@@ -22,7 +22,8 @@ pub const MAX_ASKED: usize = 16;
 pub struct Hearing {
     /// What the room's own state said when it was last read.
     pub facts: Facts,
-    records: BTreeMap<ServerName, Record>,
+    /// Boxed, since a map has room for eleven at once and most rooms have few.
+    records: BTreeMap<ServerName, Box<Record>>,
 }
 
 /// What a room's own state says.
@@ -246,7 +247,7 @@ impl Hearing {
     }
 
     fn servers(&self) -> impl Iterator<Item = (&ServerName, Relation, Record)> {
-        let record_of = |name| self.records.get(name).copied().unwrap_or_default();
+        let record_of = |name| self.records.get(name).map(|it| **it).unwrap_or_default();
         self.facts.servers.iter().map(move |(name, relation)| (name, *relation, record_of(name)))
     }
 

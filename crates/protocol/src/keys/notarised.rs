@@ -49,7 +49,7 @@ pub fn notaries_of(create: &Pdu) -> Keys {
 #[derive(Debug)]
 pub struct NotarisedKeys {
     room_id: RoomId,
-    notaries: Keys,
+    notaries: Arc<Keys>,
     /// In the order of their arrival, so that each comes after the one that appointed its signer.
     appointments: Vec<Appointment>,
     event_keys: Arc<Keys>,
@@ -65,10 +65,10 @@ pub struct NotarisedKeys {
 impl NotarisedKeys {
     /// The keys of the room that a create event begins, or `None` if it names no notaries.
     pub fn of(create: &Pdu) -> Option<Self> {
-        let notaries = notaries_of(create);
+        let notaries = Arc::new(notaries_of(create));
         (!notaries.is_empty()).then(|| Self {
             room_id: create.room_id().into(),
-            event_keys: Arc::new(notaries.clone()),
+            event_keys: notaries.clone(),
             notaries,
             appointments: Vec::new(),
             kept: BTreeMap::new(),
@@ -221,7 +221,7 @@ impl NotarisedKeys {
         {
             return false;
         }
-        self.notaries.insert(server, key_id, key);
+        Arc::make_mut(&mut self.notaries).insert(server, key_id, key);
         Arc::make_mut(&mut self.event_keys).insert(server, key_id, key);
         self.unsaved.push(appointment.to_json());
         self.appointments.push(appointment);
