@@ -75,7 +75,42 @@ The joiner will miss the targets at 10,000: each finished join is still read at 
 - **A room's keys are in its file**, and about twenty callers read them before any job. The first patch loaded the room in the intake alone.
   A send would still have needed the notary again. The note now has the key documents, which are read at their first use.
 
+## Where the memory went
+
+A resident had over 1 GB after 10,000 joins of its own and 5,000 of a member, which looked like a leak. A heap profile of 400 rooms showed two causes:
+what an unloaded room kept, and the peak of loaded rooms, which glibc never gives back. A member that joins 200 rooms a second keeps a thousand loaded at each resident.
+
+| Removed | Bytes a room |
+|---|---|
+| **Loaded:** `PRAGMA quick_check` also opens and checks SQLite's temporary database. `main.quick_check` does not | 180,000 |
+| **Unloaded:** the emptied lanes of its queue, and its committer's line | 7,000 |
+| A copy of all timers in its sync | 3,800 |
+| The task of a join's first stage, which went on as the task of the finished join | 4,600 |
+| Space for eleven contacts | 2,000 |
+| Spare capacity in key documents and in the join's record | 3,000 |
+
+Four things took time for every room: each join counted all joins, each new key document added up the spare ones of all rooms, each new room woke every member's join,
+and Matrix's `GET /event` loaded rooms in the order of their IDs until it met the right one. It now asks the loaded rooms first.
+
+Three alternating runs on an idle machine, on copies of two folders that share 10,000 rooms. The figures are the joiner's, with one core until it makes further joins on four threads:
+
+| | `de0c3db4` | `074478dc` |
+|---|---|---|
+| Ready after a kill | 1.17, 1.71, 1.66 s | 1.26, 1.15, 1.33 s |
+| Memory then | 213 MiB | 212 MiB |
+| … idle, after a message in each of 100 rooms | 270 to 271 MiB | 259 MiB |
+| … idle, after 1,000 further joins | 473, 484, 474 MiB | 359, 392, 392 MiB |
+| Share of a core when idle | 0.40, 0.50, 0.55% | 0.45, 0.45, 0.40% |
+| Processor time of a join | 49, 47, 52 ms | 71, 45, 47 ms |
+
+Only the memory has clearly changed. The host was short of processors during the run with 71 ms, and in the last run the rooms took about 12 s longer to be unloaded.
+The starts of 3.6 and 3.8 s that were reported earlier came from a busy machine.
+
+- **Wrong guess:** that the first checkpoint undid the sizing of SQLite's cache. Sizing it afterwards changed nothing.
+- **Not tried:** `malloc_trim`, which would give a peak back but needs unsafe code.
+- **Left alone:** the 10 seconds that a start waits for a server that is down. That server may be restarting too, and have [a ban that our disk has lost](bugs/an-old-folder-lifted-a-ban.md).
+
 ## Not done
 
 A room with a server that speaks only Matrix stays loaded, since each follower has a task and has to be asked room by room.
-A member of many rooms still has one stream and one question for each.
+A member's quiet rooms [have no stream](quiet-rooms.md), and each busy one has its own.
