@@ -104,6 +104,7 @@ Three alternating runs on an idle machine, on copies of two folders that share 1
 | Processor time of a join | 49, 47, 52 ms | 71, 45, 47 ms |
 
 Only the memory has clearly changed. The host was short of processors during the run with 71 ms, and in the last run the rooms took about 12 s longer to be unloaded.
+`29f0edf9` also keeps a room's notary keys once, and boxes its hearings. One run of a development build, whose program is smaller too, had 243 MiB after the messages.
 The starts of 3.6 and 3.8 s that were reported earlier came from a busy machine.
 
 - **Wrong guess:** that the first checkpoint undid the sizing of SQLite's cache. Sizing it afterwards changed nothing.
