@@ -76,7 +76,7 @@ pub(crate) use self::live::door::{
 pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
-pub(crate) use self::noting_residents::{is_resident, note_resident, renew_residents};
+pub(crate) use self::noting_residents::{is_resident, note_residents, renew_residents};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{
     has_had_user, has_lost_its_place, is_out, require_no_waiting_removal,

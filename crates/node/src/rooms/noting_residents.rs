@@ -18,17 +18,29 @@ pub(crate) fn is_resident(room: &mut LiveRoom, name: &str) -> Result<bool, JobEr
     Ok(is_mirror || room.present().require_gossip_access(name).is_ok())
 }
 
-/// Lists a server with which the room syncs. That must come before it gets any event.
-pub(crate) fn note_resident(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobError> {
+/// Lists servers with which the room syncs. That must come before they get any event. It holds the
+/// room for several fsyncs, however many of them are new.
+pub(crate) fn note_residents(room: &mut LiveRoom, names: &[ServerName]) -> Result<(), JobError> {
     // A room that is catching up may not know yet who has been banned.
-    if !room.standing().is_serving() || room.context.is_replica(name) {
+    if !room.standing().is_serving() {
         return Ok(());
     }
-    let is_witness = room.context.settings.witnesses.servers.contains(name);
-    if room.known_residents()?.is_news(name, is_witness) && is_resident(room, name)? {
-        room.change_known_residents(|residents| residents.add(name, is_witness))?;
+    let mut new = Vec::new();
+    for name in names {
+        let is_witness = room.context.settings.witnesses.servers.contains(name);
+        if !room.context.is_replica(name)
+            && room.known_residents()?.is_news(name, is_witness)
+            && is_resident(room, name)?
+        {
+            new.push((name, is_witness));
+        }
     }
-    Ok(())
+    if new.is_empty() {
+        return Ok(());
+    }
+    room.change_known_residents(|residents| {
+        new.into_iter().for_each(|(name, is_witness)| residents.add(name, is_witness))
+    })
 }
 
 /// Brings the list up to date with a room that has just caught up, with the help of `sources`.
@@ -40,7 +52,7 @@ pub(crate) fn renew_residents(room: &mut LiveRoom, sources: &[ServerName]) -> Re
     let gone = gone_among(room, names)?;
     strike_off(room, &gone)?;
     room.change_known_residents(Residents::renew)?;
-    sources.iter().try_for_each(|name| note_resident(room, name))
+    note_residents(room, sources)
 }
 
 /// The servers that the events from `start` on have put out of the room.
@@ -88,5 +100,27 @@ pub(super) fn strike_off(room: &mut LiveRoom, gone: &[ServerName]) -> Result<(),
         false => room.change_known_residents(|residents| {
             gone.iter().for_each(|name| residents.remove(name))
         }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Priority;
+    use crate::rooms::test_room::{append, ban, membership, open, opening};
+
+    #[tokio::test]
+    async fn of_servers_that_ask_together_only_those_in_the_room_are_listed() {
+        let (_folder, room, key) = open(&[]);
+        let list = move |room: &mut LiveRoom| {
+            let joins = ["b", "c", "banned"].map(|it| membership(&format!("@u:{it}"), "join"));
+            for event in opening().into_iter().chain(joins).chain([ban("@u:banned")]) {
+                append(room, &key, event);
+            }
+            note_residents(room, &["stranger", "b", "banned", "c"].map(ServerName::from))?;
+            Ok(room.known_residents()?.names.clone())
+        };
+        let listed = room.run(Priority::Live, list).await.unwrap();
+        assert_eq!(listed, BTreeSet::from(["b", "c"].map(ServerName::from)));
     }
 }

@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use super::room::{RoomSync, newest_loss};
 use super::{Syncing, gossip, hand_over};
 use crate::rooms::{
-    KnownResidents, excuse_own_events, has_had_user, idle_if, join_contacts, note_resident,
+    KnownResidents, excuse_own_events, has_had_user, idle_if, join_contacts, note_residents,
     renew_residents,
 };
 use crate::{JobError, LiveRoom, Priority, Standing};
@@ -165,7 +165,7 @@ impl Driver {
     async fn remember(&self, report: &Report) {
         let name = report.name.clone();
         if report.outcome.is_sharing() && !self.syncing.context().is_replica(&name) {
-            let note = move |room: &mut LiveRoom| note_resident(room, &name);
+            let note = move |room: &mut LiveRoom| note_residents(room, &[name]);
             let _ = self.sync.room.run_admitted(Priority::Live, note).await;
         }
     }

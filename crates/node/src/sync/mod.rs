@@ -4,6 +4,7 @@
 //! The decisions are those of [`roomstate_protocol::sync`]. This module carries them out.
 
 mod agreement;
+mod askers;
 mod client;
 mod driver;
 mod entrants;

@@ -13,6 +13,7 @@ use roomstate_protocol::{Random, Timers};
 use roomstate_store::Losses;
 use tokio::sync::Notify;
 
+use super::askers::Askers;
 use crate::rooms::{Context, KnownResidents, add_join_contact};
 use crate::{JobError, LiveRoom, Priority, Records, RoomHandle};
 
@@ -25,6 +26,7 @@ pub struct RoomSync {
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
     pub(super) matrix_holders: MatrixHolders,
+    pub(super) askers: Askers,
     pub(super) wake: Notify,
     /// The serial number of the newest known loss that the room has caught up after.
     pub(super) recovered: AtomicU64,
@@ -57,6 +59,7 @@ impl RoomSync {
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
+            askers: Askers::default(),
             wake: Notify::new(),
             recovered: AtomicU64::new(recovered),
             has_begun: AtomicBool::new(false),

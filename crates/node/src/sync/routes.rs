@@ -20,7 +20,7 @@ use super::heads::heads_for;
 use super::log::Reader;
 use super::{Syncing, TIMERS, idle_rooms, offer, redactions};
 use crate::errors::{HAS_LOST, MAY_HAVE_LOST, WANTS_OFFER, blocking};
-use crate::rooms::note_resident;
+use crate::rooms::note_residents;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A reader of this many of the newest events is taken to be fetching a backlog, and not the whole
@@ -141,7 +141,7 @@ async fn serve_heads(
     }
     let contacts = sync.residents(SHARED_CONTACTS);
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
-    let asker = request.origin.clone();
+    let asker = sync.askers.enter(request.origin.clone());
     let describe = move |reader: Reader| {
         match (as_removed, wants_offers) {
             (true, _) => {}
@@ -150,7 +150,7 @@ async fn serve_heads(
             (false, false) => reader.room.present().require_full_access(reader.name)?,
         }
         if reader.removed_by.is_none() {
-            note_resident(reader.room, &asker)?;
+            note_residents(reader.room, &asker.with_others())?;
         }
         let newest = newest.filter(|_| reader.removed_by.is_none());
         let has_news = newest.map(|id| reader.room.position(&id).is_none());
