@@ -142,8 +142,7 @@ impl<T> Queue<T> {
                 lane.insert((turn, number), entry);
             }
         }
-        let live_turn_ends = self.live_since.map(|since| since + self.timers.sync.live_turn);
-        if !self.lanes[BACKLOG_LANE].is_empty() && live_turn_ends.is_some_and(|end| now >= end) {
+        if !self.lanes[BACKLOG_LANE].is_empty() && self.has_live_turn_ended(now) {
             return Some(BACKLOG_LANE);
         }
         let lanes = self.lanes.iter().enumerate();
@@ -156,10 +155,27 @@ impl<T> Queue<T> {
         Some(others.fold(first, Ord::min).1)
     }
 
+    fn has_live_turn_ended(&self, now: Time) -> bool {
+        self.live_since.is_some_and(|since| now.since(since) >= self.timers.sync.live_turn)
+    }
+
+    /// A remote server's job that waits behind our own pull, and gets what live jobs have left of their turn.
+    ///
+    /// A pull's leader is in debt for the events that we take from it. In a heal it pulls from us too,
+    /// and by its debt it would get nothing until our pull had ended.
+    fn upload_behind_pull(&self, now: Time) -> Option<(Time, u64)> {
+        let jobs = self.lanes[BACKLOG_LANE].iter();
+        let (place, (key, _)) = jobs.enumerate().find(|(_, (_, job))| job.0.sender.is_some())?;
+        (place > 0 && !self.has_live_turn_ended(now)).then_some(*key)
+    }
+
     fn take(&mut self, now: Time, lane: usize) -> Option<T> {
-        self.live_since = (lane != BACKLOG_LANE).then(|| self.live_since.unwrap_or(now));
+        let upload = (lane == BACKLOG_LANE).then(|| self.upload_behind_pull(now)).flatten();
+        let is_live = lane != BACKLOG_LANE || upload.is_some();
+        self.live_since = is_live.then(|| self.live_since.unwrap_or(now));
         self.last_bulk = if lane == BULK_LANE { Some(now) } else { self.last_bulk };
-        let (_, (ticket, job)) = self.lanes[lane].pop_first()?;
+        let next = upload.or_else(|| self.lanes[lane].keys().next().copied())?;
+        let (ticket, job) = self.lanes[lane].remove(&next)?;
         for key in holders(&ticket).map(|holder| (ticket.priority, holder)) {
             let left = self.weights.remove(&key).unwrap_or(0).saturating_sub(ticket.weight);
             self.weights.extend((left > 0).then_some((key, left)));
@@ -251,6 +267,22 @@ mod tests {
             queue.pop(now, &budget).unwrap()
         });
         assert_eq!(order, ["live", "live", "backlog", "live", "live", "backlog"]);
+    }
+
+    #[test]
+    fn a_leader_in_debt_is_served_amid_our_pull_but_only_within_the_live_turn() {
+        let (mut queue, mut budget, mut now) = (Queue::new(&Timers::DEFAULT), budget(), Time::ZERO);
+        budget.charge(now, &"leader".into(), Cost { time: Duration::from_secs(1), bytes: 0 });
+        for _ in 0..10 {
+            queue.push(ticket(Priority::Backlog, None), "pull");
+            queue.push(ticket(Priority::Backlog, Some("leader")), "upload");
+        }
+        (0..3).for_each(|_| queue.push(ticket(Priority::Live, None), "live"));
+        let order = [(); 9].map(|()| {
+            now = now + Timers::DEFAULT.sync.live_turn / 2;
+            queue.pop(now, &budget).unwrap()
+        });
+        assert_eq!(order.join(" "), "live live pull live upload pull upload upload pull");
     }
 
     #[test]
