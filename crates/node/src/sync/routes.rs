@@ -102,6 +102,11 @@ fn upload_priority(room: &RoomHandle, items: usize, first_position: Position) ->
     }
 }
 
+/// Where some events begin in our log. A helper on the asker's own side of a heal has none of them yet.
+fn first_held(room: &LiveRoom, ids: &[EventId]) -> Position {
+    ids.iter().find_map(|id| room.position(id)).unwrap_or(room.end())
+}
+
 #[derive(Deserialize)]
 struct HeadsQuery {
     /// The end of the asker's log. If that is news, we will want to compare as well.
@@ -254,10 +259,11 @@ async fn serve_packed(
     }
     let room = syncing.held(&room_id, &request.origin)?;
     let mut priority = priority(ids.len());
-    if let (Priority::Backlog, Some(&first)) = (priority, ids.first()) {
-        let position =
-            read(&room, &request, Priority::Live, move |it| Ok(it.room.position(&first))).await?;
-        priority = upload_priority(&room, ids.len(), position.unwrap_or_default());
+    if priority == Priority::Backlog {
+        let wanted = ids.clone();
+        let locate = move |reader: Reader| Ok(first_held(reader.room, &wanted));
+        let position = read(&room, &request, Priority::Live, locate).await?;
+        priority = upload_priority(&room, ids.len(), position);
     }
     let places = match priority {
         Priority::Backlog => Some(&syncing.backlogs),
@@ -301,4 +307,21 @@ async fn serve_gossip(
         .await?;
     let (permit, mesh) = mesh.ok_or_else(no_mesh)?;
     Ok(mesh.accept(permit, request.upgrade))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rooms::test_room::open;
+
+    #[tokio::test]
+    async fn events_that_we_lack_are_not_old_history_and_hide_none() {
+        let (_folder, room, _) = open(&[]);
+        let locate = |room: &mut LiveRoom| {
+            let (lacking, create) = (EventId::from_bytes([7; 32]), room.create_id());
+            Ok([first_held(room, &[lacking]), first_held(room, &[lacking, create]), room.end()])
+        };
+        let [lacking, disguised, end] = room.run(Priority::Live, locate).await.unwrap();
+        assert_eq!([lacking, disguised], [end, Position::FIRST]);
+    }
 }

@@ -193,6 +193,10 @@ impl Sources {
                 all.cut_at = cut_at;
             }
         }
+        if wanted.len() >= MAX_EVENTS {
+            let (events, took) = (all.events.len(), began.elapsed());
+            tracing::debug!(from = name, events, ?took, "received a chunk");
+        }
         if all.events.len() >= MAX_EVENTS {
             self.last_chunk_took.send_replace(Some(began.elapsed()));
         }
