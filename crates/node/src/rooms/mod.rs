@@ -33,7 +33,7 @@ mod standing;
 mod stuck;
 mod template_jobs;
 #[cfg(test)]
-mod test_room;
+pub(crate) mod test_room;
 mod unloading;
 pub mod unread_events;
 mod warming;
