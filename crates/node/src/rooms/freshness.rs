@@ -143,10 +143,10 @@ impl OwnView {
 
     pub fn of(room: &mut LiveRoom) -> Result<Self, JobError> {
         room.require_serving()?;
-        let (parents, unmerged) = (room.present().parents()?, room.present().restrictions()?);
+        let parents = room.present().parents()?;
+        let mut restrictions = room.present().restriction_positions()?;
         let state = room.state_after(&parents)?;
         let new = recent_parents(room).first_new().until(room.end());
-        let mut restrictions = room.positions(&unmerged);
         restrictions.extend(new.filter(|&it| room.is_restriction_in(state, it)));
         Ok(Self { parents: room.positions(&parents), restrictions })
     }

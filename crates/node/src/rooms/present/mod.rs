@@ -297,10 +297,14 @@ impl Present<'_> {
     /// The bans, kicks, ACLs, join rules and power levels that are in force although they are no
     /// ancestors of the chosen parents.
     pub fn restrictions(&mut self) -> Result<Vec<EventId>, JobError> {
+        self.restriction_positions().map(|events| self.ids(&events))
+    }
+
+    /// The same, by position.
+    pub(super) fn restriction_positions(&mut self) -> Result<Vec<Position>, JobError> {
         let (parents, mut graph) = self.parts();
         parents.choose_shared(now().time, &mut graph);
-        let restrictions = graph.restrictions_of(parents)?;
-        Ok(self.ids(restrictions.events()))
+        Ok(graph.restrictions_of(parents)?.events().to_vec())
     }
 
     /// Whether an event is one of the chosen parents, or an ancestor of one.
