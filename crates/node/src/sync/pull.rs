@@ -474,7 +474,7 @@ impl<'a> Driver<'a> {
         let leader = Sender::from(self.leader.name);
         let count = move |room: &mut LiveRoom| {
             let held = samples.iter().take_while(|id| is_held(room, id)).count();
-            if let Some(&last) = samples[..held].last().filter(|_| room.standing().is_serving()) {
+            if let Some(&last) = samples[..held].last().filter(|_| room.require_serving().is_ok()) {
                 let _ = room.require_merged(&[last], leader);
             }
             Ok(Answer::Sampled(held))
