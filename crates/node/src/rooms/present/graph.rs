@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use roomstate_event::{EventId, MAX_PREV_EVENTS};
+use roomstate_event::EventId;
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::parents::{Ancestors, Effect, Graph, Parents, Position};
@@ -95,10 +95,7 @@ impl RoomGraph<'_> {
         let is_urgent = has_new_candidates && replayed.events().len() < candidates.len();
         let is_due = has_news && !self.is_catching_up && now().time >= *next;
         if is_due && !self.last_replay.wants_current_state {
-            let heads = self.room.heads();
-            let is_narrow = heads.len() <= MAX_PREV_EVENTS && !self.room.is_unready_for_merges();
-            // Copying what another thread would need takes as long as a narrow merge does, and 50 MB.
-            if is_narrow || !self.room.is_slow_to_merge(&heads)? {
+            if !self.room.is_slow_to_merge(&self.room.heads())? {
                 return Ok(true);
             }
             self.last_replay.wants_current_state = true;
