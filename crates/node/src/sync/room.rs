@@ -28,6 +28,8 @@ pub struct RoomSync {
     pub(super) matrix_holders: MatrixHolders,
     pub(super) askers: Askers,
     pub(super) wake: Notify,
+    /// Tells one listener that the machine has recorded a sync.
+    pub(super) synced: Notify,
     /// The serial number of the newest known loss that the room has caught up after.
     pub(super) recovered: AtomicU64,
     /// Whether the machine has been told what the room waits for. That follows the room's loading.
@@ -61,6 +63,7 @@ impl RoomSync {
             matrix_holders: MatrixHolders::default(),
             askers: Askers::default(),
             wake: Notify::new(),
+            synced: Notify::new(),
             recovered: AtomicU64::new(recovered),
             has_begun: AtomicBool::new(false),
         }
