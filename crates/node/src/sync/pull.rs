@@ -405,7 +405,11 @@ impl<'a> Driver<'a> {
                 Step::Compare { lists_all } => self.compare(lists_all).await?,
                 Step::RequestTransfer => self.request_transfer().await?,
                 Step::Sample { part, step } => {
-                    self.count_held(self.leader.log(part, step).await?).await?
+                    let samples = self.leader.log(part, step).await?;
+                    let count = move |room: &mut LiveRoom| {
+                        Ok(samples.iter().take_while(|id| is_held(room, id)).count())
+                    };
+                    Answer::Sampled(self.sync.room.run(Priority::Live, count).await?)
                 }
                 Step::List(part) => {
                     let listed = self.leader.log(part, 1).await?;
@@ -466,20 +470,6 @@ impl<'a> Driver<'a> {
             }
         }
         Ok(Answer::Compared { lacking, ours })
-    }
-
-    /// The last sample that we hold is near the fork, whose state may be far from our present. That is
-    /// hashed while the list and the first chunk are under way, as if the leader had asked about it.
-    async fn count_held(&self, samples: Vec<EventId>) -> Result<Answer, JobError> {
-        let leader = Sender::from(self.leader.name);
-        let count = move |room: &mut LiveRoom| {
-            let held = samples.iter().take_while(|id| is_held(room, id)).count();
-            if let Some(&last) = samples[..held].last().filter(|_| room.require_serving().is_ok()) {
-                let _ = room.require_merged(&[last], leader);
-            }
-            Ok(Answer::Sampled(held))
-        };
-        self.sync.room.run(Priority::Live, count).await
     }
 
     async fn lacking(&self, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {

@@ -119,12 +119,9 @@ impl History {
     /// Does a few milliseconds of that work, if it [is due](Self::lacks_columns).
     pub fn extend_columns(&mut self) {
         if self.lacks_columns() {
+            let shared = self.dense.0.get_or_insert_default().columns.clone();
             let end = self.dense.events() + EVENTS_IN_A_STEP;
-            let mut workspace = self.dense.0.take().unwrap_or_default();
-            workspace.columns.write().expect(UNPOISONED).extend(self, end);
-            // This leaves keyframes behind, for which the first merge would walk the whole room twice.
-            workspace.keyframes.entries(self, self.before(Event::from_index(end)));
-            self.dense.0 = Some(workspace);
+            shared.write().expect(UNPOISONED).extend(self, end);
         }
     }
 }
