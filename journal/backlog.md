@@ -33,7 +33,7 @@ Each of the last three rows shows one change: the check beside the restore (with
 The columns also explain the memory: 55 MB that a room used to take only at its first dense merge.
 
 **The first four rows are blurred.** The clock starts with the first byte between the two, and the second server has yet to reconnect then.
-In one traced run it finished 2 s after the first, after the same work. That may be why the first row got worse, but we have not shown it.
+In one traced run it finished 2 s after the first, after the same work. That may be why the first row got worse, but we have not shown it. [The cause](where-a-heal-waits.md#two-residents-that-lead-each-other) was found later.
 The suite now gives the first server's time too. The two changes to the pull were not measured apart, and batches for posted events not at all.
 
 ## Where a backlog's time goes

@@ -115,9 +115,49 @@ But if `threshold` witnesses lie while the honest contact is down, the old rule 
 | Witnesses' questions | 0.22 |
 
 **The last resident to merge** spent 2.0 s in seven comparisons, just after the heal, and began its pull 2.5 s after the others. By reading, each lists one new resident with several fsyncs on the room's thread,
-and that disk was probably a slow one. Listing all that are asking with one write is `f68604e7`. It was never measured, and is not merged.
+and that disk was probably a slow one. Listing all that are asking with one write is `f68604e7`. It is [measured below](#two-residents-that-lead-each-other).
 
 ## Large events in a pull
 
 A chunk was 1,024 events of any size, with one deadline of 15 s, and was dropped whole when that passed. So 380 events of 64 KB needed 1.6 MB/s. A chunk now ends at 2 MiB, and is inserted before the rest is asked for.
 Renewing the deadline at each answer would have let a leader hold a place for eight minutes, and kept up to 512 MiB in memory. By calculation, eight full chunks at once still need 1.1 MB/s. No slow link was measured.
+
+## Two residents that lead each other
+
+**The problem.** In `bench backlog` the second resident finished 1.5 to 2.4 s after the first, and we had blamed reconnecting. In a storm of 12 residents, two pulls waited 2.2 and 3.3 s for chunks,
+and each had a leader that was pulling from it. A leader is charged for the events that we take from it, and a room's queue orders jobs by their senders' debts.
+So its own requests stayed behind every slice of our pull.
+
+**The decision.** They now get what live jobs leave of their 24 ms between two slices. The budget still refuses a sender that has used it up.
+A helper that lacks a chunk's first event also took the asker for a reader of old history, who waits behind all other jobs or is refused. It now goes by the first event that it holds.
+
+    roomstate-lab bench backlog --room room --stock room/stock --round-trips 200
+    roomstate-lab storm --prepared room --residents 12 --newcomers 80 --duration 60 --patience 10 --one-resident-in 1000 --seed 7301
+
+**All of this ran beside compilers, at loads of 60 to 190,** but for the older commit's storm, at about 20. The benchmarks ran side by side.
+
+| | `de0c3db4` | `4634ca58` |
+|---|---|---|
+| Both backlogs | 7.2, 6.6, 8.8 s | 4.9, 5.0, 7.1 s |
+| … the first of the two | 4.2, 3.6, 5.3 s | **4.3, 4.5, 5.4 s** |
+| The storm: waiting for the chunks of an honest leader that pulls from us | 3.3 s | 0.5 s |
+| … the last merge | 8.0 s | **8.4 s** |
+
+That last resident's leader was a liar that still ran the older commit, and kept it waiting for 3.4 s. So **no storm has shown a shorter heal yet**.
+
+**Listing all residents that are asking with one write** (`d15c5ae9`) is in. It was measured in three storms of a small room, at a resident whose fsyncs took 50 ms and which the whole other side knew.
+Its slow comparisons held the room for 4.6, 5.1 and 4.2 s in all, against 6.1, 5.7 and 6.3. The slowest answer took 1.9, 1.7 and 2.1 s, against 2.3, 2.5 and 2.3.
+
+| What lost | Why |
+|---|---|
+| Hashing the state at the fork while the list and the first chunk are under way (`0b1e1291`) | We expected 0.3 s. Both backlogs took 5.7, 5.3 and 10.0 s, beside the 4.9, 5.0 and 7.1 above. It deserves an idle machine |
+| Leaving the dense merge's keyframes while a room warms up (`415f3d24`) | They take 70 to 80 ms of a heal. The first ancient merge took 457, 571 and 706 ms, against 384, 860 and 435 |
+| Huge pages, once more | 3.75 and 3.33 s of processor time against 3.87 and 3.53, for 11 MiB more |
+| Merging up to 20 forward extremities on the room's thread, to check restrictions (`4634ca58`) | See below |
+
+**The memory.** In that storm a resident had about 590 MiB before the heal and 690 after it, of which 57 were the unstripped program. At one resident, the heap of the room's thread grew by 25 MiB,
+and the mappings that we took for the tries and the arrays by about as much each. The peak was 40 MiB higher still, because a merge on another thread begins by copying the dense merge's columns.
+That copy also held the room for 125 to 140 ms. Without it, the worst peak fell from 741 to 706 MiB. But a moderator with 19 ancient branches could then make the tenth slowest of 1,300 small jobs
+take 30 to 42 ms, where it took 7 to 11. So the copy stays. Columns that two threads can share would cure both.
+
+The profiles of the invite chain and of a start are as flat as before, and neither was changed.
