@@ -41,6 +41,7 @@ pub(super) const POSITIONS: &str = "member positions";
 pub(super) const RESTRICTIONS: &str = "member restrictions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const KICKS: &str = "member kicks";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
@@ -106,9 +107,9 @@ pub(super) struct Gap {
     pub from: Checkpoint,
     /// The heads from before the gap. Their ancestors are not wanted.
     pub held: Vec<EventId>,
-    /// How many events have been fetched for it.
+    /// How many new events its pages have brought.
     pub fetched: usize,
-    /// Where the timeline ended when `held` were the heads.
+    /// About where the timeline ended when `held` were the heads. It orders the gaps.
     #[serde(default)]
     pub opened_at: u64,
 }
@@ -121,6 +122,15 @@ pub(super) enum Part {
     /// The events that only events from before the join lead to, such as most of a heal's backlog.
     /// Senders choose their own times, so these are fetched too, but slowly.
     Old,
+}
+
+impl Part {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Recent => Self::Old,
+            Self::Old => Self::Recent,
+        }
+    }
 }
 
 /// The keys of one room's rows.
@@ -237,8 +247,17 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables =
-            [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, RESTRICTIONS, REDACTED, SCROLLBACKS];
+        let tables = [
+            ROOMS,
+            PROGRESS,
+            OUTBOX,
+            OWN_JOINS,
+            POSITIONS,
+            RESTRICTIONS,
+            REDACTED,
+            KICKS,
+            SCROLLBACKS,
+        ];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 
