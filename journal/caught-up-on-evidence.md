@@ -36,6 +36,8 @@ It is another server while it may set the ACL, which needs no memory of what it 
 
 **Whose refusal matters.** With only the operator's choices, newcomers whose joins had lost together heard each other and said `true` while the room's creator refused them. That had been `false` before.
 So a server that could have shut us out counts too. Anybody's refusal would be simpler, but an honest resident refuses a newcomer until its join arrives.
+Counting every server that was in the room before us was weighed later, and not built. Newcomers whom such a server rightly refuses get [the same bytes](bugs/one-old-server-had-every-join-withdrawn.md) as those whom it lies to.
+So one early member without power could keep all later servers `false`, which `lost_joins::an_older_server_s_denial_without_power_changes_nothing_while_another_is_heard` forbids.
 
 **What "cannot take" means.** A waiting event of a chosen roomstate server does not make a room stuck: in a heal, gossip leaves such events waiting for as long as the pull lasts, and all
 witnesses would stop at once. Only a pull that meets an unusable copy does. A Synapse cannot be pulled from, so there the same events must wait at two looks.

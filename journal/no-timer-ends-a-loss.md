@@ -70,7 +70,8 @@ On a busy machine, 16 seeds of `simulate --comebacks`, 24 of `simulate` and seed
 ## What stays
 
 - An event with `copies: 0` that only unknown servers hold, or that all its holders hide. After a restore without notes, that includes a banned server which is the only known resident.
-- A server drops its replica while that is down, makes a room, loses its folder and notes, and names the replica again. All that is left has the same bytes as after any replaced machine, so it denies the room.
+- A server drops its replica while that is down, makes a room, loses its folder and notes, and names the replica again. All that is left has the same bytes as after any replaced machine, so it answers 404, and names the loss in that error.
+  A 503 for every unknown room was rejected on paper. It fails each transaction that has an event of such a room, so after any replaced machine a Synapse could be held up until an operator came.
 - A key that another program or an earlier release has made, if nothing but that file is left.
 - A new replica reads all its rooms before it takes over a loss. If it cannot have them all open, it stays behind until a loss is accepted at either server.
 - A resident that has left is not awaited, though it may have the only copy of something.

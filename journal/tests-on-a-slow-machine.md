@@ -55,6 +55,7 @@ Uneven pauses found most. The library is not kept, since its harshest settings a
 | The last commits are in the write-ahead log | A slow server makes more commits, and the log begins again. We had wrongly suspected a redaction |
 | 200 joins take under 30 s, after which chosen heads settle | They are saved at once. We had wrongly suspected the 500 ms for which a head is dealt to a template |
 | One sign proves another: no loaded room means a closed file, a refusal means a denial, a held event is an acknowledged one | Each test waits for the condition that it needs |
+| 5,000 events are left waiting within the ten minutes after which unacknowledged ones expire | The set-up reads the count once for each transaction, and no longer asks about each event. On one core beside 60 busy loops, the test had failed after 792 s with 3,912 waiting, and now passed in 128 s. We had wrongly suspected the restart |
 | A join signs one event, and uses no kept signature | A slow one may do either |
 
 **Faults that were hidden.** For a while (`f4067797`) the set-ups of their tests avoided them. The set-ups were restored, and the faults [fixed later](one-judge-of-redactions.md).

@@ -43,6 +43,9 @@ impl Directory {
             _ if self.members.is_suspended(room_id) => JobError::unavailable(
                 "this server is a member of that room, and has no witnesses: name some, or join again to become a resident",
             ),
+            true if self.rooms.context().losses_of_server().next().is_some() => JobError::not_found(
+                "this server does not hold that room, and got back only its replicas' rooms after a known loss",
+            ),
             true => JobError::not_found("this server does not hold that room"),
             false if self.replicas.has_room_list() => JobError::unavailable(
                 "this server may have lost that room or its join: join it again, or run `roomstate accept-loss`",

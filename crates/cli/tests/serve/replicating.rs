@@ -74,6 +74,22 @@ fn a_copy_on_a_server_that_is_only_in_the_room_does_not_count() {
 }
 
 #[test]
+fn the_404_for_a_room_names_a_loss_that_the_replicas_have_made_good() {
+    let [mut node, _replica] = Node::replicas();
+    create(&node, "public");
+    let ask = |node: &Node| node.get(&room_path("!other:a.example", "state"));
+    let names_loss = |node: &Node| ask(node).json["error"].to_string().contains("known loss");
+    assert!(!names_loss(&node));
+    node.kill();
+    fs::write(node.path("data/server.db"), [7; 8192]).unwrap();
+    let _ = fs::remove_file(node.path("data/server.db-wal"));
+    node.start();
+    node.wait_until_ready();
+    eventually(|| ask(&node).status == 404);
+    assert!(names_loss(&node));
+}
+
+#[test]
 fn a_lone_server_keeps_working_whoever_joins_leaves_or_vanishes() {
     let (mut node, visitor, mut vanishing) =
         (Node::new().started(), Node::new().started(), Node::new().started());

@@ -236,10 +236,13 @@ impl Context {
     /// good. A room of which we were a member is in `server.db` alone, so damage can cost that too.
     pub fn loss_of_rooms(&self) -> Option<Loss> {
         let is_alone = self.settings.replica_names().is_empty();
-        self.losses.all().into_iter().find(|it| {
-            (is_alone || it.recovered_alone)
-                && it.room_id.is_none()
-                && !matches!(it.cause, Cause::SigningKey | Cause::Unreadable)
+        self.losses_of_server().find(|it| is_alone || it.recovered_alone)
+    }
+
+    /// The listed losses that may have taken whole rooms, whether or not they were made good.
+    pub(crate) fn losses_of_server(&self) -> impl Iterator<Item = Loss> {
+        self.losses.all().into_iter().filter(|it| {
+            it.room_id.is_none() && !matches!(it.cause, Cause::SigningKey | Cause::Unreadable)
         })
     }
 
