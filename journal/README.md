@@ -382,6 +382,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
+- [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
 - [A resident that does not hold a ban yet takes the banned server's backdated join, and passes it on](bugs/a-resident-without-the-ban-lets-a-server-back-in.md).

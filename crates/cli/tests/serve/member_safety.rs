@@ -11,6 +11,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_lab::loopback::copy_folder;
 use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::PageRequest;
+use roomstate_store::Database;
 use serde_json::{Value, json};
 
 use crate::federating::metric;
@@ -454,6 +455,25 @@ fn a_member_s_damaged_database_goes_once_its_loss_is_accepted_and_a_redaction_is
         }
         eventually(|| !disk_has_secret(&member));
     }
+}
+
+#[test]
+fn a_resident_keeps_no_event_that_a_damaged_membership_has_left_over() {
+    let mut node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let tag = crate::abusing::export(&node, &room_id)[0].id();
+    node.signal("TERM");
+    node.exit_status();
+    // The other row is of a room that a new join may yet bring back.
+    let file = node.path("data/server.db");
+    let mut records = Database::open(&file).unwrap();
+    records.put("member left over", tag.as_bytes(), SECRET.as_bytes()).unwrap();
+    records.put("member left over", &[7; 32], b"other").and_then(|()| records.close()).unwrap();
+    assert!(disk_has_secret(&node));
+    node.start();
+    eventually(|| !disk_has_secret(&node));
+    node.kill();
+    assert!(Database::open(&file).unwrap().get("member left over", &[7; 32]).unwrap().is_some());
 }
 
 #[test]

@@ -305,6 +305,7 @@ impl Joins {
             }
             self.take_up(plain.clone(), saved);
         }
+        self.members.drop_left_over(&self.rooms.all());
         for entry in &self.rooms.context().settings.auto_join {
             self.parts.stop.spawn(automatic::join(self.clone(), plain.clone(), entry.clone()));
         }

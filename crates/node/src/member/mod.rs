@@ -333,6 +333,22 @@ impl Members {
         }
     }
 
+    /// Erases the events that a lost membership has left over, where this server has become a resident.
+    /// No membership begins again there, so nothing would offer them, and no redaction would reach them.
+    pub(crate) fn drop_left_over(&self, rooms: &[crate::RoomHandle]) {
+        let is_member =
+            |room_id: &RoomId| self.get(room_id).is_some() || self.is_suspended(room_id);
+        let rooms = rooms.iter().filter(|it| it.is_whole() && !is_member(it.room_id()));
+        let tables = Vec::from_iter(rooms.map(|it| Tables::of(it.create())));
+        let records = self.services.context.records.clone();
+        self.services.context.stop.spawn(async move {
+            let deleted = records.run(move |it| progress::delete_left_over(it, &tables));
+            if deleted.await.unwrap_or(false) {
+                records.scrub().await;
+            }
+        });
+    }
+
     fn begin_under(&self, policy: RoomWitnesses, beginning: Beginning) -> Member {
         // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
         let progress = Progress::new(&beginning);

@@ -274,6 +274,17 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
     left_over.iter().try_for_each(|(key, json)| database.put(LEFT_OVER, key, json))
 }
 
+/// Deletes the events that are left over in these rooms, and says whether there were any.
+pub(super) fn delete_left_over(database: &mut Database, rooms: &[Tables]) -> io::Result<bool> {
+    let mut has_deleted = false;
+    delete_where(database, LEFT_OVER, |key, _| {
+        let is_theirs = rooms.iter().any(|it| key.starts_with(&it.0));
+        has_deleted |= is_theirs;
+        is_theirs
+    })?;
+    Ok(has_deleted)
+}
+
 fn delete_where(
     database: &mut Database,
     table: &str,
