@@ -41,6 +41,7 @@ pub(super) const POSITIONS: &str = "member positions";
 pub(super) const RESTRICTIONS: &str = "member restrictions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const KICKS: &str = "member kicks";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
@@ -246,8 +247,17 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables =
-            [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, RESTRICTIONS, REDACTED, SCROLLBACKS];
+        let tables = [
+            ROOMS,
+            PROGRESS,
+            OUTBOX,
+            OWN_JOINS,
+            POSITIONS,
+            RESTRICTIONS,
+            REDACTED,
+            KICKS,
+            SCROLLBACKS,
+        ];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 
