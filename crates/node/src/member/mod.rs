@@ -20,9 +20,11 @@ mod following;
 mod gaps;
 mod invites;
 mod last_pages;
+mod later_bans;
 mod links;
 mod notaries;
 mod outgoing;
+mod own_joins;
 mod paging;
 mod parents;
 mod plans;
@@ -41,6 +43,7 @@ mod resting;
 mod sending;
 mod timeline;
 mod transactions;
+mod undone_kicks;
 mod unmerged;
 mod whole_state;
 
@@ -164,7 +167,6 @@ pub struct Inner {
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
     cited: Mutex<reach::Cited>,
-    removed_users: Mutex<reach::RemovedUsers>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -333,6 +335,22 @@ impl Members {
         }
     }
 
+    /// Erases the events that a lost membership has left over, where this server has become a resident.
+    /// No membership begins again there, so nothing would offer them, and no redaction would reach them.
+    pub(crate) fn drop_left_over(&self, rooms: &[crate::RoomHandle]) {
+        let is_member =
+            |room_id: &RoomId| self.get(room_id).is_some() || self.is_suspended(room_id);
+        let rooms = rooms.iter().filter(|it| it.is_whole() && !is_member(it.room_id()));
+        let tables = Vec::from_iter(rooms.map(|it| Tables::of(it.create())));
+        let records = self.services.context.records.clone();
+        self.services.context.stop.spawn(async move {
+            let deleted = records.run(move |it| progress::delete_left_over(it, &tables));
+            if deleted.await.unwrap_or(false) {
+                records.scrub().await;
+            }
+        });
+    }
+
     fn begin_under(&self, policy: RoomWitnesses, beginning: Beginning) -> Member {
         // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
         let progress = Progress::new(&beginning);
@@ -474,7 +492,6 @@ impl Member {
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
             cited: Mutex::default(),
-            removed_users: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),

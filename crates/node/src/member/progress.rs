@@ -6,9 +6,11 @@
 //! | `member progress` | | a [`Progress`] |
 //! | `member outbox` | an event ID | an event of ours that the witnesses may not have yet |
 //! | `member left over` | an event ID | the same, from before the last join |
+//! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
+//! | `member restrictions` | a user and the position of its kick or ban, or nobody and that of power levels | |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction. Only earlier versions wrote it |
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
@@ -32,11 +34,14 @@ const ROOMS: &str = "member rooms";
 const PROGRESS: &str = "member progress";
 pub(super) const OUTBOX: &str = "member outbox";
 pub(super) const LEFT_OVER: &str = "member left over";
+pub(super) const OWN_JOINS: &str = "member own joins";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
+pub(super) const RESTRICTIONS: &str = "member restrictions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const KICKS: &str = "member kicks";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
@@ -102,9 +107,9 @@ pub(super) struct Gap {
     pub from: Checkpoint,
     /// The heads from before the gap. Their ancestors are not wanted.
     pub held: Vec<EventId>,
-    /// How many events have been fetched for it.
+    /// How many new events its pages have brought.
     pub fetched: usize,
-    /// Where the timeline ended when `held` were the heads.
+    /// About where the timeline ended when `held` were the heads. It orders the gaps.
     #[serde(default)]
     pub opened_at: u64,
 }
@@ -117,6 +122,15 @@ pub(super) enum Part {
     /// The events that only events from before the join lead to, such as most of a heal's backlog.
     /// Senders choose their own times, so these are fetched too, but slowly.
     Old,
+}
+
+impl Part {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Recent => Self::Old,
+            Self::Old => Self::Recent,
+        }
+    }
 }
 
 /// The keys of one room's rows.
@@ -233,7 +247,17 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, POSITIONS, REDACTED, SCROLLBACKS];
+        let tables = [
+            ROOMS,
+            PROGRESS,
+            OUTBOX,
+            OWN_JOINS,
+            POSITIONS,
+            RESTRICTIONS,
+            REDACTED,
+            KICKS,
+            SCROLLBACKS,
+        ];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 
@@ -260,7 +284,7 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         whole.push(Tables::of(&create).0);
     }
     // A redaction could not find an event whose position is gone, and would leave its content there.
-    for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS] {
+    for table in [TIMELINE, POSITIONS, RESTRICTIONS, REDACTED, ANCHORS] {
         delete_where(database, table, |_, _| true)?;
     }
     // The witnesses are to list all transactions again.
@@ -272,6 +296,17 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         is_left_over
     })?;
     left_over.iter().try_for_each(|(key, json)| database.put(LEFT_OVER, key, json))
+}
+
+/// Deletes the events that are left over in these rooms, and says whether there were any.
+pub(super) fn delete_left_over(database: &mut Database, rooms: &[Tables]) -> io::Result<bool> {
+    let mut has_deleted = false;
+    delete_where(database, LEFT_OVER, |key, _| {
+        let is_theirs = rooms.iter().any(|it| key.starts_with(&it.0));
+        has_deleted |= is_theirs;
+        is_theirs
+    })?;
+    Ok(has_deleted)
 }
 
 fn delete_where(
