@@ -61,6 +61,28 @@ It now walks only down to the oldest event in question if that is near, and answ
 | A message reaches 99% after 0.85 s in the median | One member was the last of the settled ones for 53 messages. It had a far feeder and a slow disk, and each update took it 0.1 s | None |
 | The two slowest joins, 1.1 and 1.2 s, and first messages, 1.8 s | Slow disks. Four commits of two fsyncs stand in a join's way, where two are needed. By reading, the others save learnt keys, which any transaction does, even one that only reads | None, since it changes when keys are durable |
 
+## What the changes gained
+
+    roomstate-lab storm --room-scale 0.02 --residents 12 --newcomers 60 --until verified --duration 90 --patience 30 --seed 5124
+
+Old and new ran side by side, twice, on a busy machine. The new one was a development build, and no change was measured by itself. **These runs are too noisy to show a gain in time.**
+
+| | `de0c3db4` | With these changes |
+|---|---|---|
+| Pages | 391, 274 | 449, 221 |
+| … empty ones | 112, 179 | 51, 120 |
+| Questions about ancestry | 1615, 1299 | 2087, 1165 |
+| A message reaches 99%, p50 in s | 0.72, 0.58 | 0.61, 0.64 |
+| … p99 outside the heal | 3.39, 2.90 | 4.78, 2.88 |
+| First message, p99 | 1.67, 1.46 | 3.19, 1.38 |
+| Verified join, p99 | 0.99, 0.94 | 1.13, 0.94 |
+| Wrong, lost, undelivered | 0, 0 | 0, 0 |
+
+In the first new run, 150 large pages fell within ten seconds. We did not find out why.
+
+A standard storm of the new code at a load of 190 failed its checks: the last merge took 232 s, and seven joins were unfinished. Nothing was wrong or lost, and all timelines were whole after 99 s.
+Its members took 2,426 large recent pages. A page is as large as it can be, however few of its events the member lacks, and that is still so.
+
 ## Considered for the questions about gaps, and not built
 
 | Option | Why not |
