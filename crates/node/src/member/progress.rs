@@ -41,6 +41,7 @@ pub(super) const POSITIONS: &str = "member positions";
 pub(super) const RESTRICTIONS: &str = "member restrictions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const KICKS: &str = "member kicks";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
@@ -246,8 +247,17 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables =
-            [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, RESTRICTIONS, REDACTED, SCROLLBACKS];
+        let tables = [
+            ROOMS,
+            PROGRESS,
+            OUTBOX,
+            OWN_JOINS,
+            POSITIONS,
+            RESTRICTIONS,
+            REDACTED,
+            KICKS,
+            SCROLLBACKS,
+        ];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 
@@ -286,6 +296,17 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         is_left_over
     })?;
     left_over.iter().try_for_each(|(key, json)| database.put(LEFT_OVER, key, json))
+}
+
+/// Deletes the events that are left over in these rooms, and says whether there were any.
+pub(super) fn delete_left_over(database: &mut Database, rooms: &[Tables]) -> io::Result<bool> {
+    let mut has_deleted = false;
+    delete_where(database, LEFT_OVER, |key, _| {
+        let is_theirs = rooms.iter().any(|it| key.starts_with(&it.0));
+        has_deleted |= is_theirs;
+        is_theirs
+    })?;
+    Ok(has_deleted)
 }
 
 fn delete_where(

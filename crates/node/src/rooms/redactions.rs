@@ -77,7 +77,8 @@ impl Order {
 pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     let is_behind = room.require_serving().is_err();
     if !is_behind && room.unjudged_redaction().is_some() {
-        let (state, restrictions) = (room.present().state()?, room.present().restrictions()?);
+        let (state, restrictions) =
+            (room.present().state()?, room.present().restrictions_for_redactions()?);
         let was_behind = room.slot::<WasBehind>().0.0;
         let by_descent = |room: &LiveRoom| Order::by_descent(room, room.unjudged_redactions());
         let mut order = if was_behind { by_descent(room) } else { Order::Arrival };
@@ -188,6 +189,22 @@ pub(crate) fn reaches_under(
     Ok(reaches)
 }
 
+/// The kicks and bans of their senders that limit some redactions, whether or not the state has them.
+pub(crate) fn limiting_removals(
+    room: &mut LiveRoom,
+    redactions: BTreeSet<Position>,
+) -> Result<BTreeSet<EventId>, JobError> {
+    let mut removals = BTreeSet::new();
+    for redactions in Vec::from_iter(redactions).chunks(ORDERED_AT_ONCE) {
+        let order = Order::by_descent(room, redactions.iter().copied());
+        for &event in redactions {
+            let limit = room.present().limiting_removal(event, |it| !order.is_after(it, event))?;
+            removals.extend(limit.map(|(removal, _)| room.id_at(removal)));
+        }
+    }
+    Ok(removals)
+}
+
 /// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
@@ -196,14 +213,14 @@ pub(crate) fn reaches_under(
 fn reach_of(
     room: &mut LiveRoom,
     position: Position,
-    (state, restrictions): (StateId, &[EventId]),
+    (state, restrictions): (StateId, &[Position]),
     order: &Order,
 ) -> Result<Reach, JobError> {
     let (sender, create) = (&*room.sender_at(position).to_owned(), room.event_at(Position::FIRST)?);
     let keys = [(MEMBER, sender), (POWER_LEVELS, "")];
     let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
-    let in_force = entries.iter().flatten().chain(restrictions);
-    let mut in_force = Vec::from_iter(in_force.filter_map(|id| room.position(id)));
+    let mut in_force = Vec::from_iter(entries.iter().flatten().filter_map(|id| room.position(id)));
+    in_force.extend(restrictions);
     if let Some(membership) = entries[0].and_then(|id| room.position(&id)) {
         in_force.extend(room.present().kicks_passed_over(membership)?);
     }
@@ -234,8 +251,8 @@ fn reach_of(
     if reach == Reach::Nobody {
         return Ok(reach);
     }
-    Ok(reach
-        .min(room.present().reach_after_removals(position, |it| !order.is_after(it, position))?))
+    let limit = room.present().limiting_removal(position, |it| !order.is_after(it, position))?;
+    Ok(limit.map_or(reach, |(_, limit)| reach.min(limit)))
 }
 
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
