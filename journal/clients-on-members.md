@@ -37,13 +37,15 @@ The same refusal came while the heads were on a branch from before the join. A r
 
 With seed 47106, the check found such messages in a member's timeline after that ban. Its record is lost, and four further runs of that seed did not break that promise.
 But a member judged each message once, when it came, and a resident judges when it is read. After a lost disk a client is told `limited` and reads the timeline again. It then got the messages
-that had arrived before their ban. Judged without forgetting the shown bans at each lost disk, two of those records have 10 and 48 cases. So that is the likely cause, and a first `/sync` had the same fault.
+that had arrived before their ban. Judged without forgetting the shown bans at each lost disk, two of those records have 10 and 48 cases, and one from after the fix has none. So that is the likely cause, and a first `/sync` had the same fault.
 
 | Option | Why not |
 |---|---|
 | Hide them when the ban arrives | A former moderator's backdated ban, which loses, would hide anybody's messages |
 | Have the witnesses judge each page | Every read would need them |
 | **List the timeline's bans, kicks and power levels by target. Only a message that one of them forbids, and is not seen to descend from it, is judged again** | Such a page needs a resident and the witnesses |
+
+At `8c700075` that page got 503 without them. A former moderator's backdated kick could then make a cut-off member's stored timeline unreadable. A member that says it is stale now gives the page as it came.
 
 ## Large states
 

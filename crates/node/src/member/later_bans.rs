@@ -44,7 +44,10 @@ impl Member {
         let mut page =
             Frame { events, power_levels: progress.power_levels, of_former_members: Vec::new() };
         if progress.ending.is_none() {
-            self.judge_by_heads(&progress, &mut page).await?;
+            // Anybody who once had power can make messages suspect, so a member that says it is stale
+            // still gives its timeline.
+            let judged = self.judge_by_heads(&progress, &mut page).await;
+            judged.or_else(|error| self.status().stale.then_some(()).ok_or(error))?;
         } else {
             // Nobody need ever answer a removed server again, and its timeline must stay readable.
             let last = progress.last_readable.unwrap_or_default().0;
@@ -136,7 +139,8 @@ fn suspects(
                 suspects.extend(placed.values().map(|it| it.id()));
                 break;
             }
-            let entry = entry_at(member, database, position)?.filter(|it| !it.is_unmerged);
+            let entry = entry_at(member, database, position)?
+                .filter(|it| it.event.is_shown && !it.is_unmerged);
             let Some(Entry { event: SealedEvent { pdu, .. }, anchor, .. }) = entry else {
                 continue;
             };

@@ -145,7 +145,7 @@ fn each_message_comes_once_across_a_crash_and_the_step_to_resident() {
 #[test]
 fn a_member_hides_a_stored_message_once_it_turns_out_to_evade_a_ban_a_kick_or_a_mute() {
     for restriction in ["ban", "leave", "mute", "a ban that loses"] {
-        let scene = Scene::new(2);
+        let mut scene = Scene::new(2);
         let member = with_clients(Node::new()).with("--witness", &scene.residents[1].name);
         let member = through(&scene.network, member).started();
         let bob = Person::register(&member, "bob");
@@ -202,6 +202,11 @@ fn a_member_hides_a_stored_message_once_it_turns_out_to_evade_a_ban_a_kick_or_a_
         let alone = bob.get(&in_room(&scene.room_id, &format!("event/{evasion}")));
         assert_eq!(alone.status, if expected.contains(&"evasion") { 200 } else { 404 });
         assert_eq!(member.get(&scene.path("export")).status, 404);
+
+        scene.residents.iter_mut().for_each(Node::kill);
+        let mut cut_off = Reader::new(&scene.room_id);
+        cut_off.until(&member, &merge.to_string());
+        assert!(cut_off.bodies().starts_with(&expected), "{restriction}");
     }
 }
 
