@@ -98,8 +98,7 @@ async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
     answers = await asyncio.gather(*(it.exchange("GET", f"/sync?filter={LAZY}") for it in clients))
     speaker, rounds = Client(site.home, speaker.token), []
     for number in range(MESSAGES):
-        paths = [f"/sync?filter={LAZY}&timeout=50000&since={json.loads(it)['next_batch']}" for it in answers]
-        polls = asyncio.gather(*(client.exchange("GET", path) for client, path in zip(clients, paths, strict=True)))
+        polls = asyncio.gather(*map(next_message, clients, answers))
         await asyncio.sleep(1.5)
         began = time.monotonic()
         sent = await speaker.call("PUT", f"/rooms/{room}/send/m.room.message/{number}", {"body": "hello"})
@@ -109,6 +108,14 @@ async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
             assert event["event_id"] == sent["event_id"]
         rounds.append([it.answered_at - began for it in clients])
     return {"p99_ms": p99_ms([it for times in rounds for it in times]), "each_message_p99_ms": list(map(p99_ms, rounds))}
+
+
+async def next_message(client: Client, answer: bytes) -> bytes:
+    """The first sync after `answer` that has a message. A change of the room's status ends a poll too."""
+    while True:
+        answer = await client.exchange("GET", f"/sync?filter={LAZY}&timeout=50000&since={json.loads(answer)['next_batch']}")
+        if b'"hello"' in answer:
+            return answer
 
 
 def p99_ms(seconds: list[float]) -> int:
