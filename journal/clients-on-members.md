@@ -33,19 +33,20 @@ The same refusal came while the heads were on a branch from before the join. A r
 | Have later events cite the join | If it has vanished with its witnesses, they would block the outbox for good |
 | **Keep the ID of each user's last join, and look at it before any refusal** | Refusing a former member costs one proof, once |
 
-## A replay showed what evades a ban
+## Messages that evade a ban
 
-With seed 47106, the check found such messages in a member's timeline after that ban. Its record is lost, and four further runs of that seed did not break that promise.
-But a member judged each message once, when it came, and a resident judges when it is read. After a lost disk a client is told `limited` and reads the timeline again. It then got the messages
-that had arrived before their ban. Judged without forgetting the shown bans at each lost disk, two of those records have 10 and 48 cases, and one from after the fix has none. So that is the likely cause, and a first `/sync` had the same fault.
+With seed 47106, the check found such messages in a member's timeline after that ban. Its record is lost, and four further runs of that seed, two of them with fewer kinds of fault, did not break that promise.
+**The bug is open.** A member judges each message once, when it comes, and a resident when it is read. That allows two ways, and it is not known which one that run took.
 
-| Option | Why not |
+- **A message that came before its ban stays shown.** A test showed that. A client that is told `limited` reads the timeline again, and so gets it after the ban. The check forgets the shown bans at each lost disk.
+  Judged without that, two of the four records have 10 and 48 cases. To break the promise as it is judged, one disk must be read twice. By reading, a restart while a loss is still open does that.
+- **A ban on an unmerged branch is shown, and the heads lack it.** Later messages pass against those heads. This is by reading alone.
+
+| Option for the first way | Why not |
 |---|---|
-| Hide them when the ban arrives | A former moderator's backdated ban, which loses, would hide anybody's messages |
+| Hide the messages when the ban arrives | A former moderator's backdated ban, which loses, would hide anybody's messages |
 | Have the witnesses judge each page | Every read would need them |
-| **List the timeline's bans, kicks and power levels by target. Only a message that one of them forbids, and is not seen to descend from it, is judged again** | Such a page needs a resident and the witnesses |
-
-At `8c700075` that page got 503 without them. A former moderator's backdated kick could then make a cut-off member's stored timeline unreadable. A member that says it is stale now gives the page as it came.
+| List the timeline's restrictions by target, and judge again each message that one of them forbids and is not seen to descend from | Built at `900c5116` and `0b24ffed`, with that test, and taken out. A record then had none of those cases. But such a stored page got 503 without residents or witnesses, or waited 5 to 10 s, and a former moderator could make any page one of those. After 200 bans a read took 0.11 to 0.23 s, against 0.01 |
 
 ## Large states
 
@@ -59,3 +60,6 @@ Lists are streamed, and need no limit.
 I guessed that the resident's budget for one sender held the list back. With `sender_cpu_percent = 100` it took 13.2 to 14.2 s, so it does not.
 During a list the contact used 106% of a core, the member 53%, the witness 9% and the client 5%. All ranges come from one resident, which packs one at a time.
 Spreading them over several residents, as a join's stage 2 does, has not been tried.
+
+A first sync of 1,000 rooms takes 6 to 15 s on a busy machine, if the server is a member of all of them and one resident proves their entries. In two such syncs that resident took 10 and 12 s of processor time, and the member 3.
+By reading, each room costs about seven requests. Each new state also costs a request for every 16 of the member's own users.

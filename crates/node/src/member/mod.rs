@@ -20,7 +20,6 @@ mod following;
 mod gaps;
 mod invites;
 mod last_pages;
-mod later_bans;
 mod links;
 mod notaries;
 mod outgoing;

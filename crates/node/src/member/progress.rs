@@ -10,7 +10,6 @@
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
-//! | `member restrictions` | a user and the position of its kick or ban, or nobody and that of power levels | |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction. Only earlier versions wrote it |
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
@@ -38,7 +37,6 @@ pub(super) const OWN_JOINS: &str = "member own joins";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
-pub(super) const RESTRICTIONS: &str = "member restrictions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
@@ -237,8 +235,7 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables =
-            [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, RESTRICTIONS, REDACTED, SCROLLBACKS];
+        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, REDACTED, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 
@@ -265,7 +262,7 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         whole.push(Tables::of(&create).0);
     }
     // A redaction could not find an event whose position is gone, and would leave its content there.
-    for table in [TIMELINE, POSITIONS, RESTRICTIONS, REDACTED, ANCHORS] {
+    for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS] {
         delete_where(database, table, |_, _| true)?;
     }
     // The witnesses are to list all transactions again.

@@ -14,7 +14,7 @@ use super::entries::{Entry, Row, blank_at, entry_at, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
 use super::redactions::Reaches;
-use super::{Inner, Member, MemberError, View, later_bans, outgoing, redactions, transactions};
+use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
 use crate::keys::Verified;
 use crate::policy_server::is_policy_entry;
 use crate::rooms::member_erasures;
@@ -38,7 +38,7 @@ impl Member {
         from: Option<Cursor>,
         limit: u64,
     ) -> Result<TimelinePage, MemberError> {
-        let reading = self.read(move |member, database, view| {
+        self.read(move |member, database, view| {
             let Extent { epoch, first, next, .. } = view.progress.timeline;
             let wanted = match from {
                 Some(from) => {
@@ -53,10 +53,8 @@ impl Member {
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
             Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited })
-        });
-        let mut page = reading.await?;
-        self.hide_evading(page.events.iter_mut().collect()).await?;
-        Ok(page)
+        })
+        .await
     }
 
     /// Waits until the timeline has gone beyond a cursor, or the membership has ended.
@@ -372,7 +370,6 @@ fn push(
         let key = member.tables.key(entry.event.pdu.id().as_bytes());
         database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
         store(member, database, extent.next, &entry)?;
-        later_bans::note(member, database, extent.next, &entry.event)?;
         extent.next += 1;
     }
     prune(member, database, extent, member.services.context.settings.limits.timeline_events)
@@ -409,7 +406,6 @@ pub(super) fn prune(
         if let Some(Entry { event, anchor, is_unmerged, .. }) =
             entry_at(member, database, extent.first)?
         {
-            later_bans::forget(member, database, extent.first, &event)?;
             // One event that is dated far ahead must not put all later ones in doubt.
             let sent_ms = event.pdu.origin_server_ts().min(now_ms());
             extent.forgotten_until_ms = extent.forgotten_until_ms.max(sent_ms);

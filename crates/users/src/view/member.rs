@@ -293,7 +293,6 @@ impl View for MemberView<'_> {
         self.require_ready()?;
         let in_order = stored.into_iter().filter(|it| !it.is_backfilled);
         let mut events = Vec::from_iter(in_order.map(|it| (it.event, it.position as usize)));
-        self.member.hide_evading(events.iter_mut().map(|it| &mut it.0).collect()).await?;
         let judging = self.member.hide_unapproved(events.iter_mut().map(|it| &mut it.0).collect());
         let unanswered = judging.await?.then_some(Hole::Unanswered);
         let hole = (events.len() < count).then_some(Hole::Unstored).or(unanswered);
@@ -333,7 +332,6 @@ impl View for MemberView<'_> {
 
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
         let mut event = self.sealed(extent, id).await?;
-        self.member.hide_evading(event.iter_mut().map(|it| &mut it.0).collect()).await?;
         self.member.hide_unapproved(event.iter_mut().map(|it| &mut it.0).collect()).await?;
         Ok(self.shown(extent, Vec::from_iter(event)).await?.pop())
     }
