@@ -39,6 +39,7 @@ pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
 pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
+pub(super) const KICKS: &str = "member kicks";
 pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 
 /// A cursor stays good for this many restarts.
@@ -104,9 +105,9 @@ pub(super) struct Gap {
     pub from: Checkpoint,
     /// The heads from before the gap. Their ancestors are not wanted.
     pub held: Vec<EventId>,
-    /// How many events have been fetched for it.
+    /// How many new events its pages have brought.
     pub fetched: usize,
-    /// Where the timeline ended when `held` were the heads.
+    /// About where the timeline ended when `held` were the heads. It orders the gaps.
     #[serde(default)]
     pub opened_at: u64,
 }
@@ -119,6 +120,15 @@ pub(super) enum Part {
     /// The events that only events from before the join lead to, such as most of a heal's backlog.
     /// Senders choose their own times, so these are fetched too, but slowly.
     Old,
+}
+
+impl Part {
+    pub fn other(self) -> Self {
+        match self {
+            Self::Recent => Self::Old,
+            Self::Old => Self::Recent,
+        }
+    }
 }
 
 /// The keys of one room's rows.
@@ -235,7 +245,7 @@ impl Tables {
 
     /// Deletes the rows of one membership, but for its timeline's.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, REDACTED, SCROLLBACKS];
+        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, REDACTED, KICKS, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 
@@ -274,6 +284,17 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         is_left_over
     })?;
     left_over.iter().try_for_each(|(key, json)| database.put(LEFT_OVER, key, json))
+}
+
+/// Deletes the events that are left over in these rooms, and says whether there were any.
+pub(super) fn delete_left_over(database: &mut Database, rooms: &[Tables]) -> io::Result<bool> {
+    let mut has_deleted = false;
+    delete_where(database, LEFT_OVER, |key, _| {
+        let is_theirs = rooms.iter().any(|it| key.starts_with(&it.0));
+        has_deleted |= is_theirs;
+        is_theirs
+    })?;
+    Ok(has_deleted)
 }
 
 fn delete_where(
