@@ -98,7 +98,7 @@ async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
     answers = await asyncio.gather(*(it.exchange("GET", f"/sync?filter={LAZY}") for it in clients))
     speaker, rounds = Client(site.home, speaker.token), []
     for number in range(MESSAGES):
-        polls = asyncio.gather(*map(next_message, clients, answers))
+        polls = asyncio.gather(*(next_message(site, *it) for it in zip(clients, answers, strict=True)))
         await asyncio.sleep(1.5)
         began = time.monotonic()
         sent = await speaker.call("PUT", f"/rooms/{room}/send/m.room.message/{number}", {"body": "hello"})
@@ -110,11 +110,11 @@ async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
     return {"p99_ms": p99_ms([it for times in rounds for it in times]), "each_message_p99_ms": list(map(p99_ms, rounds))}
 
 
-async def next_message(client: Client, answer: bytes) -> bytes:
-    """The first sync after `answer` that has a message. A change of the room's status ends a poll too."""
+async def next_message(site: Site, client: Client, answer: bytes) -> bytes:
+    """The sync after `answer`. A member's status may change and end a poll, so there it is the first with a message."""
     while True:
         answer = await client.exchange("GET", f"/sync?filter={LAZY}&timeout=50000&since={json.loads(answer)['next_batch']}")
-        if b'"hello"' in answer:
+        if b'"hello"' in answer or not site.witnesses:
             return answer
 
 
@@ -141,6 +141,7 @@ async def first_sync(site: Site, rooms: int) -> dict[str, Any]:
         user, began = Client(server, user.token), time.monotonic()
         joined = (await user.call("GET", f"/sync?filter={LAZY}"))["rooms"]["join"]
         assert sum(json.dumps(it["timeline"]["events"]).count("hello") == 3 for it in joined.values()) == rooms
+        assert site.witnesses or all(len(it["timeline"]["events"]) == 9 for it in joined.values())
         times[name] = round(1000 * (user.answered_at - began))
         server.kill()
         server.start()
