@@ -98,8 +98,7 @@ async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
     answers = await asyncio.gather(*(it.exchange("GET", f"/sync?filter={LAZY}") for it in clients))
     speaker, rounds = Client(site.home, speaker.token), []
     for number in range(MESSAGES):
-        paths = [f"/sync?filter={LAZY}&timeout=50000&since={json.loads(it)['next_batch']}" for it in answers]
-        polls = asyncio.gather(*(client.exchange("GET", path) for client, path in zip(clients, paths, strict=True)))
+        polls = asyncio.gather(*(next_message(site, *it) for it in zip(clients, answers, strict=True)))
         await asyncio.sleep(1.5)
         began = time.monotonic()
         sent = await speaker.call("PUT", f"/rooms/{room}/send/m.room.message/{number}", {"body": "hello"})
@@ -109,6 +108,14 @@ async def long_polls(site: Site, count: int, visibility: str) -> dict[str, Any]:
             assert event["event_id"] == sent["event_id"]
         rounds.append([it.answered_at - began for it in clients])
     return {"p99_ms": p99_ms([it for times in rounds for it in times]), "each_message_p99_ms": list(map(p99_ms, rounds))}
+
+
+async def next_message(site: Site, client: Client, answer: bytes) -> bytes:
+    """The sync after `answer`. A member's status may change and end a poll, so there it is the first with a message."""
+    while True:
+        answer = await client.exchange("GET", f"/sync?filter={LAZY}&timeout=50000&since={json.loads(answer)['next_batch']}")
+        if b'"hello"' in answer or not site.witnesses:
+            return answer
 
 
 def p99_ms(seconds: list[float]) -> int:
@@ -134,6 +141,7 @@ async def first_sync(site: Site, rooms: int) -> dict[str, Any]:
         user, began = Client(server, user.token), time.monotonic()
         joined = (await user.call("GET", f"/sync?filter={LAZY}"))["rooms"]["join"]
         assert sum(json.dumps(it["timeline"]["events"]).count("hello") == 3 for it in joined.values()) == rooms
+        assert site.witnesses or all(len(it["timeline"]["events"]) == 9 for it in joined.values())
         times[name] = round(1000 * (user.answered_at - began))
         server.kill()
         server.start()
