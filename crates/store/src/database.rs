@@ -244,7 +244,8 @@ impl Database {
             return Err(damage("rows are missing"));
         }
         // Otherwise a look-up could miss a record, or a write take a page that is in use.
-        self.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
+        // Without `main`, SQLite opens an empty temporary database to check, and keeps its 180 KB.
+        self.query("PRAGMA main.quick_check(1)", [], |row| match row.get_ref(0) {
             Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
             _ => Err(damage("a B-tree is out of order")),
         })
@@ -726,4 +727,17 @@ fn to_io(error: rusqlite::Error) -> io::Error {
 
 fn copy_of(error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checking_a_file_opens_no_second_database() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = Database::open_checked(&folder.path().join("room.db")).unwrap();
+        let count = "SELECT count(*) FROM pragma_database_list";
+        assert_eq!(database.connection.query_row(count, [], |row| row.get(0)), Ok(1));
+    }
 }

@@ -17,7 +17,7 @@ const MAX_NOTARY_KEYS: usize = 256;
 /// The most that a room holds of documents that no stored event needs. The oldest go first.
 const MAX_SPARE_BYTES: usize = 32 << 20;
 /// The same for all rooms together. The room that holds most gives way, so no other loses by it.
-const MAX_SPARE_BYTES_IN_ALL: usize = 2 * MAX_SPARE_BYTES;
+pub const MAX_SPARE_BYTES_IN_ALL: usize = 2 * MAX_SPARE_BYTES;
 
 /// How many bytes of spare documents each room may keep, if the rooms hold these and that is too much.
 pub fn spare_limit(mut held: Vec<usize>) -> Option<usize> {
@@ -49,7 +49,7 @@ pub fn notaries_of(create: &Pdu) -> Keys {
 #[derive(Debug)]
 pub struct NotarisedKeys {
     room_id: RoomId,
-    notaries: Keys,
+    notaries: Arc<Keys>,
     /// In the order of their arrival, so that each comes after the one that appointed its signer.
     appointments: Vec<Appointment>,
     event_keys: Arc<Keys>,
@@ -65,10 +65,10 @@ pub struct NotarisedKeys {
 impl NotarisedKeys {
     /// The keys of the room that a create event begins, or `None` if it names no notaries.
     pub fn of(create: &Pdu) -> Option<Self> {
-        let notaries = notaries_of(create);
+        let notaries = Arc::new(notaries_of(create));
         (!notaries.is_empty()).then(|| Self {
             room_id: create.room_id().into(),
-            event_keys: Arc::new(notaries.clone()),
+            event_keys: notaries.clone(),
             notaries,
             appointments: Vec::new(),
             kept: BTreeMap::new(),
@@ -221,7 +221,7 @@ impl NotarisedKeys {
         {
             return false;
         }
-        self.notaries.insert(server, key_id, key);
+        Arc::make_mut(&mut self.notaries).insert(server, key_id, key);
         Arc::make_mut(&mut self.event_keys).insert(server, key_id, key);
         self.unsaved.push(appointment.to_json());
         self.appointments.push(appointment);
@@ -244,6 +244,11 @@ impl NotarisedKeys {
         let arrivals = self.arrivals.iter().enumerate().rev();
         let place = arrivals.filter(|(_, (name, _))| *name == *server).nth(newer).map(|it| it.0);
         self.spare_bytes -= place.and_then(|it| self.arrivals.remove(it)).map_or(0, |it| it.1);
+        // Emptied collections keep their memory, and a room mostly has no spare document.
+        if self.spare.is_empty() {
+            self.spare.clear();
+            self.arrivals.shrink_to_fit();
+        }
     }
 
     fn drop_oldest_spare(&mut self) {
