@@ -6,6 +6,7 @@ We wanted half that time, a program under 50 MB and tests under 5 GB, unless a v
 **The decision.** Nothing has debug information. A release has no link-time optimisation (LTO) between crates and no symbols, and all but the five
 largest crates are compiled as one codegen unit. The program then has 47 MB. **The processor time is not halved: it is 23 minutes.**
 The code has grown since version 0.1, and every setting that saved more time made either the joins or the wait for the build longer.
+The large crates have [since become one unit too](#back-under-50-mb).
 
 ## The options
 
@@ -51,4 +52,24 @@ We also took `strip = true` in the profile to be enough. Cargo forgets it for a 
 - An `async fn` is compiled into every crate that awaits it, and a generic function once for each type. `Request::send` brought all of hyper and the DNS resolver
   into each caller, and now returns a boxed future. The code that starts a room's worker is no longer generic over the job. We did not time these two on their own.
 
-At `36a7a2cf` the program is far over its limit of 50 MB. It had 79.1 MB shortly before, and has 60.8 with one codegen unit in every crate. That build took 17 minutes on a busy machine, so the profile stays as it is.
+## Back under 50 MB
+
+At `de0c3db4` the program had 79.4 MB. We counted its symbols by name. `server` had 27 MB, most of it copies of `node`'s code: each codegen unit compiles every `async fn` that it awaits,
+and every job and piece of blocking work had a future and a tokio task of its own type. There were 1,170 copies of tokio's task, and 10 MB of destructors.
+
+| Change | Size |
+|---|---|
+| One codegen unit everywhere, and nothing else, shortly before | 60.8 MB |
+| … and jobs, blocking work and tasks are boxed, so that their way is compiled once (`12b57109`) | 51.3 MB |
+| … and each struct has one JSON reader in place of two, and eight cold crates are optimised for size (`0252a125`) | 49.0 MB |
+| At `b0b502c9` | 49.4 MB |
+
+A job now costs a few more allocations. Three alternating runs of the command above show no loss, though the newer commit has other changes too. The host disturbed both third runs.
+
+| | `de0c3db4` | `280c89e2` |
+|---|---|---|
+| A join on a kept connection | 1.12, 1.15, 1.67 ms | 0.99, 1.12, 1.51 ms |
+| A join of a new server | 2.05, 2.00, 3.42 ms | 1.79, 1.91, 2.69 ms |
+| Building both programs on 32 cores, once | 5.1 min | **8.7 min** |
+
+So the size costs no speed, but it does cost the wait that we first refused to pay. Boxing with 16 units was not measured, and splitting `node` would be the next thing to try.

@@ -161,3 +161,14 @@ That copy also held the room for 125 to 140 ms. Without it, the worst peak fell 
 take 30 to 42 ms, where it took 7 to 11. So the copy stays. Columns that two threads can share would cure both.
 
 The profiles of the invite chain and of a start are as flat as before, and neither was changed.
+
+## The backlog on an idle machine
+
+    roomstate-lab bench backlog --scale 1 --room room --stock stock --round-trips 0,100
+
+The commits took turns, and the host disturbed both third runs. Only the first row's ranges do not overlap.
+
+| Seconds until both have all | `de0c3db4` | `280c89e2` |
+|---|---|---|
+| No delay | 4.06, 4.87, 4.47 | 3.56, 3.85, 3.89 |
+| 100 ms | 4.62, 5.51, 5.54 | 3.12, **6.06**, 4.13 |
