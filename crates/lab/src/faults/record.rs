@@ -18,6 +18,8 @@ use super::promise::Promise;
 
 pub type Micros = u64;
 
+const USUAL_ROOMS: usize = 2;
+
 /// The whole of one run. The checker sees this and the events, and nothing else.
 #[derive(Default)]
 pub struct Record {
@@ -27,6 +29,9 @@ pub struct Record {
     pub replicas: usize,
     pub names: Vec<String>,
     pub calls: Vec<Call>,
+    /// The places in `calls` of the presents that an audit asked beyond the usual two rooms. A server that
+    /// has just started must refuse them, so their number says how many rooms there are, and no more.
+    pub further_audits: HashSet<usize>,
     pub faults: Vec<Injected>,
     /// How often an attacker made each kind of move.
     pub moves: BTreeMap<String, usize>,
@@ -157,6 +162,15 @@ pub struct Holding {
 }
 
 impl Record {
+    /// Notes that the present which a server has just been asked for was part of an audit.
+    pub fn note_audit(&mut self, server: usize, room: usize) {
+        if room >= USUAL_ROOMS {
+            let is_it =
+                |it: &Call| (it.server, it.room) == (server, room) && it.asked == Asked::Current;
+            self.further_audits.extend(self.calls.iter().rposition(is_it));
+        }
+    }
+
     /// Whether the server's disk may have lost something in this time.
     pub fn disk_lost(&self, server: usize, from: Micros, to: Micros) -> bool {
         let overlaps = |loss: &DiskLoss| loss.time.start <= to && from <= loss.time.end;

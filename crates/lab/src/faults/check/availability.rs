@@ -19,8 +19,11 @@ pub fn enough_was_answered(record: &Record, findings: &mut Findings) {
     let during = |call: &&Call| call.time.end <= record.healed;
     let mut require = |what: &'static str, kind: fn(&Asked) -> bool, answered: fn(&Got) -> bool| {
         let calls = record.calls.iter().filter(during).filter(|call| kind(&call.asked));
+        let counted = (record.calls.iter().enumerate()).filter(|(place, call)| {
+            during(call) && kind(&call.asked) && !record.further_audits.contains(place)
+        });
         let (all, good) =
-            (calls.clone().count(), calls.clone().filter(|call| answered(&call.got)).count());
+            (counted.clone().count(), counted.filter(|(_, call)| answered(&call.got)).count());
         let share = share_of_time(calls.filter(|call| call.server < record.residents), answered);
         findings.available.insert(what, share);
         if good == 0 || (good as f64 / all as f64) < LEAST_SHARE {

@@ -227,7 +227,12 @@ impl Strikes<'_> {
         within(RECOVERY, || clients.says_yes(server, "/health")).await;
         if server < clients.cast.honest() {
             let questions = self.audit(server, random).into_iter();
-            let asking = questions.map(|(room, at)| clients.ask(server, room, at, Wanted::None));
+            let asking = questions.map(|(room, at)| async move {
+                clients.ask(server, room, at, Wanted::None).await;
+                if at.is_none() {
+                    clients.record().note_audit(server, room);
+                }
+            });
             let _ = timeout(profile.audit_patience, join_all(asking)).await;
         }
         self.isolate(server, false);
