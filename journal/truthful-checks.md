@@ -68,3 +68,13 @@ CI took 35 minutes as one sequence. It now has three groups: all that compiles o
 has a network namespace, since tests that restart a server on its port would otherwise race with other lanes' connections. The scenarios stay alone because a failed set-up now fails the run.
 
 Synapse's judge first ran at the lowest priority, to give way to the other lanes. At a load of 100 it then took 16 minutes, so it has eight workers instead.
+
+## The floor among many rooms
+
+At `2c7452a4`, `simulate --many-rooms --seed 2` failed, since only 94 of 1,226 presents were answered. After each of 13 starts, the audit had asked for all 85 rooms within 0.4 s, nine times of a server that was cut off.
+A correct server refuses those 1,105 calls. Of the others, 94 of 121 were answered.
+
+We first blamed four changes to idle rooms, and the seed did pass without them. That was luck: an earlier build without them fails too.
+
+The floor in calls now counts an audit's first ten rooms, which is all that any other mode has. Its seeds, faults and questions, the floor in time and the check of unexcused refusals are unchanged.
+A reviewer refused a first version that counted two, since that loosened plain `faults`. A seed may now need less prolonging. Neither version can see a slow catching up in rooms that are seldom read.

@@ -18,7 +18,8 @@ use super::promise::Promise;
 
 pub type Micros = u64;
 
-const USUAL_ROOMS: usize = 2;
+/// The most rooms that a run has without `--many-rooms`.
+const USUAL_ROOMS: usize = 10;
 
 /// The whole of one run. The checker sees this and the events, and nothing else.
 #[derive(Default)]
@@ -29,7 +30,7 @@ pub struct Record {
     pub replicas: usize,
     pub names: Vec<String>,
     pub calls: Vec<Call>,
-    /// The places in `calls` of the presents that an audit asked beyond the usual two rooms. A server that
+    /// The places in `calls` of the presents that an audit asked beyond the usual rooms. A server that
     /// has just started must refuse them, so their number says how many rooms there are, and no more.
     pub further_audits: HashSet<usize>,
     pub faults: Vec<Injected>,
