@@ -21,6 +21,8 @@ jobs:
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # The scenarios of upgrades build an earlier commit.
       - uses: actions/setup-node@v4
         with:
           node-version: 20
