@@ -11,7 +11,9 @@ use crate::{Database, StoreError};
 
 /// Raise it with any change to the files that an earlier version cannot read. The stamp itself must
 /// stay where it is.
-const STORE_FORMAT: u8 = 5;
+const STORE_FORMAT: u8 = 6;
+/// This format lacks some kinds of rows and records, such as the marks that a deletion ends.
+const UNMARKED_FORMAT: u8 = 5;
 /// This format's logs have no assumed events.
 const UNASSUMING_FORMAT: u8 = 4;
 /// This format's program knows no versions of rows, and would leave them behind as it changes rows.
@@ -43,6 +45,7 @@ pub(crate) fn check(records: &mut Database, name: Option<&str>) -> Result<Format
     let format = match text(STAMP)? {
         None => Format::Unstamped,
         Some(found) if found == stamp_of(STORE_FORMAT) => Format::Current,
+        Some(found) if found == stamp_of(UNMARKED_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNASSUMING_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNVERSIONED_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNSUMMARISED_FORMAT) => Format::Current,

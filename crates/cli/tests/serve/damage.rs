@@ -12,6 +12,7 @@ use roomstate_store::Database;
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
+use crate::catching_up::{wipe, with_key_outside};
 use crate::harness::{BINARY, Node, eventually, lines, room_path};
 
 fn losses(node: &Node) -> Vec<Value> {
@@ -188,24 +189,45 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
         node.kill();
     }
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(5)));
+    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(6)));
 }
 
-#[test]
-fn a_folder_of_store_format_3_is_kept_and_then_closed_to_the_program_that_wrote_it() {
+/// Starts on a folder with an earlier stamp, which `is_restored` from a backup or else was left by a crash.
+fn assert_is_kept_and_stamped_anew(store_format: u8, is_restored: bool) {
     let room = hostile::room(6, RoomVersion::V12);
-    let mut node = Node::new().with_keys(&room.keys).started();
+    let mut node = with_key_outside(Node::new()).with_keys(&room.keys).started();
     node.save(&room.pdus);
+    let backup = node.get("/_roomstate/v1/backup").bytes;
     node.kill();
-    let old = format!("store format 3 and rule set {RULE_SET}").into_bytes();
+    if is_restored {
+        wipe(&mut node);
+        tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+    }
+    let old = format!("store format {store_format} and rule set {RULE_SET}").into_bytes();
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
     records.put("format", b"", &old).and_then(|()| records.close()).unwrap();
     node.start();
+    let causes = Vec::from_iter(losses(&node).iter().map(|it| it["cause"].clone()));
+    assert_eq!(causes, Vec::from_iter(is_restored.then_some("restored")));
+    if is_restored {
+        command(&node, "accept-loss");
+    }
     node.wait_until_ready();
     node.assert_resolves(&room.pdus);
     node.kill();
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
     assert_ne!(records.get("format", b"").unwrap(), Some(old));
+}
+
+#[test]
+fn a_folder_of_store_format_3_is_kept_and_then_closed_to_the_program_that_wrote_it() {
+    assert_is_kept_and_stamped_anew(3, false);
+}
+
+#[test]
+fn so_are_a_folder_and_a_backup_of_store_format_5() {
+    assert_is_kept_and_stamped_anew(5, false);
+    assert_is_kept_and_stamped_anew(5, true);
 }
 
 #[test]
