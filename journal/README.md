@@ -179,6 +179,17 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
+- [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
+- [The contact counted as a witness that an event is redacted](bugs/the-contact-witnessed-its-own-redaction.md).
+- [A verified join put redacted content into Synapse](bugs/the-module-put-redacted-content-into-synapse.md).
+- [The module said "verified" before it had checked the members](bugs/the-module-said-verified-before-the-members.md).
+- [The proof of a purged room kept a later join partial](bugs/an-old-proof-kept-a-later-join-partial.md).
+- [A Synapse without the module's folder took a false state silently](bugs/a-lost-proof-let-a-false-state-into-synapse.md).
+- [A second user's join left a room partial until a restart](bugs/a-second-join-left-a-room-partial.md).
+- [A contact kept a room partial with one spoilt signature](bugs/a-spoilt-signature-kept-a-room-partial.md).
+- [One witness of two lifted a ban in Synapse](bugs/one-witness-of-two-lifted-a-ban-in-synapse.md).
+- [One failed request made the module drop a ban, and say "verified"](bugs/one-failed-request-made-the-module-drop-a-ban.md).
 - [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
 - [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).

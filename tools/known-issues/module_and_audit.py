@@ -35,6 +35,7 @@ from lib.scenarios import (
     CONTROL,
     FOLDER,
     SetUpFailed,
+    must_hold,
     program,
     require,
     run,
@@ -48,6 +49,7 @@ def with_witness(witness, **more):
     return {"mode": "on", "witnesses": [witness.name]} | more
 
 
+@must_hold
 def module_shows_no_redacted_words():
     """An invite's reason is redacted. A Synapse that joins afterwards must not show it. In the control it has no module."""
     witness = Server("W").start()
@@ -63,6 +65,7 @@ def module_shows_no_redacted_words():
     require("reason" not in content, f"its clients get {content}, and the other Synapse's get {origin.admin.get(room, MEMBER, invited)['content']}")
 
 
+@must_hold
 def module_rejects_nothing_that_synapse_accepts():
     """In version 10, redacted power levels lose their level for invites. A Synapse that joins afterwards must accept a plain user's
     invite, and the newcomer's message, as all other Synapses do. In the control it has no module."""
@@ -86,6 +89,7 @@ def module_rejects_nothing_that_synapse_accepts():
             f"it has rejected {len(ours.rows('SELECT 1 FROM rejections'))} events, lacks the newcomer, and gives {reply.status} for its message")
 
 
+@must_hold
 def one_failed_request_drops_no_ban():
     """While the members are fetched, a merge arrives whose one parent, a ban, lies in a gap. The witness is cut off from the room's
     servers, and the contact fails for some seconds. A third Synapse has it all. Afterwards the ban must be in the state.
@@ -124,11 +128,12 @@ def one_failed_request_drops_no_ban():
                                f"{ {name: it for name, it in ours.metrics().items() if 'outcome' in name} }")
 
 
+@must_hold
 def second_join_leaves_no_room_partial():
     """While the members are fetched, the witness restarts, a second user joins, and the contact fails for some seconds. Once all are
     back, the room must become whole without a restart. In the control the second user does not join."""
     witness = Server("W").start()
-    origin, ours = Home("origin"), Home("ours", with_witness(witness))
+    origin, ours = Home("origin"), Home("ours", with_witness(witness, unverifiable="join"))
     to_origin, to_ours = Front(origin), Front(ours)
     start_homes(origin, ours)
     with set_up():
@@ -153,6 +158,7 @@ def second_join_leaves_no_room_partial():
             f"75 s after the last fault the room is partial, and /members gets {ours.admin.ask('GET', f'/rooms/{escape(room)}/members', timeout=5)}")
 
 
+@must_hold
 def verified_comes_after_the_members():
     """The contact's answer to `send_join` shows a banned user as joined, and it withholds the whole state. The log and the metrics
     must not say "verified" while Synapse has that user as joined. In the control the contact is honest."""
@@ -245,6 +251,7 @@ def declined_invite_is_no_wrong_verdict():
     require(1 not in (code, compared), f"audit exits with {code} for {[(it['finding'], it.get('rule')) for it in findings]}, and diff with {compared}")
 
 
+@must_hold
 def lost_proof_lets_no_false_state_in():
     """With `unverifiable: refuse`, Synapse comes back without the module's folder while the members are fetched. The contact then leaves a
     ban out. The room must not become whole without that ban. In the control the folder is kept."""
@@ -374,6 +381,7 @@ def unverified_does_without_keys():
     require(code == 0, f"it exits with {code}: {[(it['finding'], it.get('events')) for it in findings]}")
 
 
+@must_hold
 def one_witness_of_two_drops_no_ban():
     """While the members are fetched, a merge arrives with one parent in a gap, which hides a ban. The contact is honest, and `threshold` is 2.
     The witness that is asked first leaves that ban out of the state there. It must stay. In the control it is honest."""
@@ -405,12 +413,13 @@ def one_witness_of_two_drops_no_ban():
     for front in to_witnesses:
         front.rewrite = functools.partial(lie, front)
     to_origin.held.clear()
-    within(60, lambda: not is_partial(ours, room))
+    require(within(60, lambda: not is_partial(ours, room)), "the room stays partial")
     ours.admin.awaits(room, origin.admin.say(room))
     found = ours.rows("SELECT membership FROM current_state_events WHERE state_key = ?", troll.id)
     require(found == [("ban",)], f"the troll is {found}: { {name: it for name, it in ours.metrics().items() if 'outcome' in name or 'lies' in name} }")
 
 
+@must_hold
 def liar_cannot_keep_a_room_partial():
     """The contact's answer to `send_join` shows a banned user as joined. It sends an event with a parent in a gap, and later that parent
     with a spoilt signature. The honest witness has everything, so the room must become whole, with the ban. In the control no signature is spoilt."""
@@ -456,6 +465,7 @@ def liar_cannot_keep_a_room_partial():
     require(is_whole and found == [("ban",)], f"after 100 s the room is {'whole' if is_whole else 'partial'}, and the banned user is {found}")
 
 
+@must_hold
 def honest_contact_is_no_liar():
     """In version 10, power levels were redacted and later replaced. Meanwhile a plain user has invited a newcomer, who has joined. A
     Synapse that joins afterwards must have that member, as all other Synapses do, or refuse the join. In the control it has no module."""
@@ -478,6 +488,7 @@ def honest_contact_is_no_liar():
         require(ours.admin.get(room, MEMBER, newcomer.id), f"it lacks that member: { {name: it for name, it in ours.metrics().items() if 'whole' in name or 'lies' in name} }")
 
 
+@must_hold
 def contact_is_no_witness_of_a_redaction():
     """The contact is one of two witnesses, and gives the topic without its content. The other witness signs, and then fails a request.
     The join must not be called verified with an empty topic. In the control the contact is not on the list."""
@@ -494,6 +505,7 @@ def contact_is_no_witness_of_a_redaction():
         require(not said or ours.admin.get(room, TOPIC)["content"], f"the topic is empty, although nobody has redacted it, and the module says {said}")
 
 
+@must_hold
 def old_proof_holds_up_no_unverified_join():
     """The administrator purges a room while its members are fetched. Later the witness is down, and a user joins that room again,
     unverified. It must become whole. In the control the first join has ended before the purge."""

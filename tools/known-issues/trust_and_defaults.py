@@ -28,6 +28,7 @@ from lib.scenarios import (
     FOLDER,
     Background,
     eventually,
+    must_hold,
     require,
     run,
     set_up,
@@ -353,6 +354,7 @@ class Scripted(Hostile):
         return status, {"Content-Type": "application/json"}, body
 
 
+@must_hold
 def liar_cannot_make_the_module_skip_its_check():
     """A Synapse with the module and an honest witness joins through a liar, whose template has a parent that nobody else has,
     and whose state lacks a ban. The join must fail, or have that ban. In the control `unverifiable` is `refuse`."""

@@ -242,6 +242,7 @@ fn routes(matrix: &Matrix) -> Router<Matrix> {
         .route("/invite/{room_id}/{event_id}", put(invites::receive));
     let ours = Router::new()
         .route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap))
+        .route("/_roomstate/v1/rooms/{room_id}/redacted_state", get(state::redacted))
         .route("/_roomstate/v1/rooms/{room_id}/newcomers", post(newcomers::answer))
         .route("/_roomstate/v1/rooms/{room_id}/ended_invites", post(invites::standing::answer));
     ours.nest(V1, v1).nest(V2, v2)

@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::Json;
+use axum::extract::{Path, State};
 use axum::response::Response;
-use roomstate_event::EventId;
-use roomstate_federation::{MatrixError, now};
+use roomstate_event::{EventId, RoomId};
+use roomstate_federation::{MatrixError, Signed, now};
 use roomstate_node::pace::Pace;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, blocking};
 use roomstate_protocol::admission::Sender;
@@ -14,6 +15,7 @@ use roomstate_protocol::budget::Cost;
 use roomstate_room::StateId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::event::{get_room_state, get_room_state_ids};
+use serde_json::{Value, json};
 
 use super::Matrix;
 use super::reply::{self, Piece, events_json};
@@ -79,6 +81,20 @@ pub(super) async fn event_auth(
     let pieces =
         vec![Piece::text(r#"{"auth_chain":["#), Piece::Events(chain.into()), Piece::text("]}")];
     Ok(reply::stream(room, pieces, Some(turn)))
+}
+
+/// The state events that are redacted. Some are kept and served whole, so their copies do not show it.
+pub(super) async fn redacted(
+    State(matrix): State<Matrix>,
+    Path(room_id): Path<RoomId>,
+    asker: Signed,
+) -> Result<Json<Value>, MatrixError> {
+    let list = |room: &mut LiveRoom| {
+        room.require_redactions()?;
+        Ok(room.redacted_state_events())
+    };
+    let events = matrix.room(&room_id)?.run_for(&asker.origin, Priority::Bulk, list).await?;
+    Ok(Json(json!({"events": events})))
 }
 
 pub(super) type Ids = Arc<[EventId]>;

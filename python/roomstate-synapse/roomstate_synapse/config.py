@@ -17,9 +17,18 @@ class Config:
     threshold: int
     # The servers whose word the witnesses may have taken across a gap.
     assume_from: list[str]
-    # Whether a join fails where the witnesses cannot vouch.
-    refuses_unverified: bool
+    unverifiable: str
     also_on_synapse: list[str]
+
+    @property
+    def refuses_unverified(self) -> bool:
+        """Whether every join fails for which the witnesses cannot vouch."""
+        return self.refuses(witnesses_lack_room=True)
+
+    def refuses(self, witnesses_lack_room: bool) -> bool:
+        """Whether such a join fails."""
+        allowed = ("join", "join_if_unwitnessed") if witnesses_lack_room else ("join",)
+        return self.is_on and self.unverifiable not in allowed
 
     @staticmethod
     def parse(section: dict | None) -> "Config":
@@ -52,15 +61,16 @@ class Config:
             lambda it: is_count(it) and it <= max(1, len(witnesses)),
             "be from 1 to the number of `witnesses`",
         )
-        # With `refuse`, no join goes unverified. That gain was not measured. It is off because users then
-        # cannot join a room that the witnesses do not hold, or while those are down. Turn it on if a false
-        # state is worse than a failed join. See journal/synapse-module.md and
+        # With `refuse`, no join goes unverified. It is not the default, because users then cannot join a
+        # room that the witnesses do not hold. With `join` they can also join while the witnesses are down,
+        # but one liar can have the check skipped. Neither gain was measured. See
+        # journal/bugs/one-liar-had-the-module-skip-its-check.md and
         # journal/bugs/an-unknown-synapse-refused-no-join.md.
         unverifiable = take(
             "unverifiable",
-            "join",
-            lambda it: it == "join" or (it == "refuse" and witnesses),
-            "be join, or refuse if there are `witnesses`",
+            "join_if_unwitnessed",
+            lambda it: it in ("join", "join_if_unwitnessed") or (it == "refuse" and witnesses),
+            "be join_if_unwitnessed, join, or refuse if there are `witnesses`",
         )
         config = Config(
             is_on=is_on,
@@ -73,7 +83,7 @@ class Config:
             # state is then only as true as these servers, and a witness that lies cannot be convicted. Name
             # the servers of your witnesses' `assume.from` if you trust them. See journal/attestations.md.
             assume_from=take("assume_from", [], are_strings, "be a list of server names"),
-            refuses_unverified=is_on and unverifiable == "refuse",
+            unverifiable=unverifiable,
             # It keeps the module running on a release that we have not tested, so no gain was measured. It is
             # empty because a release can change what the private methods mean. List one after trying it in
             # mode `shadow`. See journal/bugs/an-unknown-synapse-refused-no-join.md.

@@ -5,15 +5,20 @@ A state's hash covers event IDs, and a *blank* copy, whose content hash fails, h
 whole one. Synapse takes a blank copy for a redacted event and keeps it for good. It silently drops
 an event whose signature is spoilt, and with it all that have that event in their auth chain. A copy
 that junk signatures have made too large passes every check, and then fails the whole join.
+
+A roomstate server keeps some redacted events whole, since the rules read them. So a witness's whole
+copy counts as blank if that witness lists the event as redacted.
 """
 
 import hashlib
 import json
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from canonicaljson import encode_canonical_json
 from synapse.api.constants import MAX_PDU_SIZE
 from synapse.crypto.event_signing import check_event_content_hash, compute_content_hash
+from synapse.events.utils import prune_event
 from synapse.util.async_helpers import concurrently_execute
 from synapse.util.iterutils import batch_iter
 from synapse.util.json import json_encoder
@@ -25,6 +30,15 @@ EVENTS_AT_ONCE = 2000
 REDACTION = "m.room.redaction"
 
 
+@dataclass
+class Dispute:
+    """What the witnesses say of an event that somebody has given without its content."""
+
+    blank: set[str] = field(default_factory=set)
+    whole: set[str] = field(default_factory=set)
+    whole_copy: object = None
+
+
 class Copies:
     """The best copy of each event that has passed Synapse's check of signatures."""
 
@@ -33,26 +47,54 @@ class Copies:
         self.events = {}
         # The events of which no better copy is needed.
         self.sound: set[str] = set()
+        self._disputes: dict[str, Dispute] = {}
 
-    async def add_checked(self, events: list):
-        events = await self._api.defer_to_thread(list, filter(is_storable, events))
-        whole = await self._api.defer_to_thread(list, filter(check_event_content_hash, events))
-        for event in events:
-            self.events.setdefault(event.event_id, event)
-        self.events.update((event.event_id, event) for event in whole)
-        self.sound.update(event.event_id for event in whole)
+    def note_blank(self, event_ids: Iterable[str]):
+        """These may be redacted, so one witness's whole copy does not settle them."""
+        for event_id in event_ids:
+            self._disputes.setdefault(event_id, Dispute())
 
-    async def add_unchecked(self, events: list, origin: str):
+    async def add_checked(self, events: list, witness: str | None = None):
+        await self._api.defer_to_thread(self._add, events, {witness} - {None})
+
+    def _add(self, events: list, witnesses: set[str]):
+        for event in filter(is_storable, events):
+            if (event_id := event.event_id) in self.sound:
+                continue
+            if is_blank(event):
+                self.events.setdefault(event_id, event)
+                self._disputes.setdefault(event_id, Dispute()).blank.update(witnesses)
+            elif dispute := self._disputes.get(event_id):
+                self.events.setdefault(event_id, prune_event(event))
+                dispute.whole_copy = event
+                dispute.whole.update(witnesses)
+            else:
+                self.events[event_id] = event
+                self.sound.add(event_id)
+
+    def contested(self, event_ids: Iterable[str], threshold: int) -> list[Dispute]:
+        """Those that somebody has given whole, and that too few witnesses call redacted."""
+        disputes = filter(None, map(self._disputes.get, event_ids))
+        return [it for it in disputes if it.whole_copy is not None and len(it.blank) < threshold]
+
+    def settle(self, threshold: int, unheard: int):
+        """Takes the whole copy of each contested event, unless the `unheard` witnesses could decide."""
+        for it in self.contested(self._disputes, threshold):
+            if len(it.whole) >= threshold or len(it.blank) + unheard < threshold:
+                self.events[it.whole_copy.event_id] = it.whole_copy
+                self.sound.add(it.whole_copy.event_id)
+
+    async def add_unchecked(self, events: list, witness: str, redacted: set[str]):
         client, checked = self._api._hs.get_federation_client(), []
 
         async def check(event):
             version = event.room_version
-            if copy := await client._check_sigs_and_hash_and_fetch_one(event, origin, version):
-                checked.append(copy)
+            if copy := await client._check_sigs_and_hash_and_fetch_one(event, witness, version):
+                checked.append(prune_event(copy) if copy.event_id in redacted else copy)
 
         wanted = (event for event in events if event.event_id not in self.sound)
         await concurrently_execute(check, await self._api.defer_to_thread(list, wanted), 1000)
-        await self.add_checked(checked)
+        await self.add_checked(checked, witness)
 
     def with_auth_chain(self, event_ids: Iterable[str]) -> set[str]:
         """These events and their auth chains, as far as the copies lead."""
@@ -102,6 +144,10 @@ class Stored:
         for event_id, text, is_rejected in rows:
             kind = self.rejected if is_rejected else self.whole if is_whole(text) else self.blank
             kind.add(event_id)
+
+
+def is_blank(event) -> bool:
+    return not check_event_content_hash(event)
 
 
 def is_storable(event) -> bool:

@@ -5,14 +5,14 @@
     after make_join     the witnesses prove the hash of the state at the template's `prev_events`
     after send_join     all that the answer holds but members must be exactly that state's
     before storing it   the witnesses make up for the events that are blank, spoilt or left out
-    after storing it    the join is called verified if Synapse has all of them
-    later               the same for the members, in `whole_states`
+    after storing it    Synapse must have all of them
+    later               the same for the members, in `whole_states`. Only then is the join verified
 
 Synapse's own checks all still run. In `shadow` mode nothing is refused.
 """
 
 import logging
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import attr
@@ -24,16 +24,16 @@ from .config import Config
 from .copies import REDACTION, Copies, Stored, is_storable, restore_content
 from .internals import Overlay
 from .metrics import Metrics
+from .pending import PendingJoins
 from .whole_states import WholeStates
-from .witnesses import PendingProofs, Proof, Unvouched, Witnesses
+from .witnesses import MOST_CONTACTS, Proof, Unvouched, Witnesses
 
 logger = logging.getLogger(__name__)
 
-# How many servers are asked for a template that the witnesses can vouch for.
-MOST_CONTACTS = 3
 # Synapse drops events whose signatures it cannot check. It must not lose these that way.
 ESSENTIAL_KEYS = {("m.room.create", ""), ("m.room.power_levels", ""), ("m.room.join_rules", "")}
 MEMBER = "m.room.member"
+DOUBTED = "after a redaction of power levels, Synapse may accept events that the witnesses reject"
 
 
 class FalseState(SynapseError):
@@ -71,7 +71,7 @@ class Joins:
         self._api, self._hs, self._in_thread = api, api._hs, api.defer_to_thread
         self._config, self._metrics = config, metrics
         self._witnesses = Witnesses(api, config, metrics)
-        self._pending = PendingProofs(api, directory, must_read=config.refuses_unverified)
+        self._pending = PendingJoins(api, directory, must_read=config.refuses_unverified)
         self._whole_states = WholeStates(api, config, metrics, self._witnesses, self._pending)
         # By the join's event ID, between make_join and send_join.
         self._proven: dict[str, Proof] = {}
@@ -87,6 +87,11 @@ class Joins:
         )
         self._client = self._hs.get_federation_client()
         self._client.send_join = self.send_join
+        receiving = self._hs.get_federation_event_handler()
+        self._store_join, receiving.process_remote_join = (
+            receiving.process_remote_join,
+            self.store_join,
+        )
         self._whole_states.install()
 
     async def join(self, target_hosts, room_id, joinee, content):
@@ -105,13 +110,20 @@ class Joins:
                 hosts = others
 
     async def _join_once(self, hosts, room_id, joinee, content):
+        if not await self._hs.get_datastores().main.is_partial_state_room(room_id):
+            # Those joins have failed, or their room has been purged.
+            await self._pending.forget(self._pending.in_room(room_id))
         try:
-            joined = await self._join(hosts, room_id, joinee, content)
+            return await self._join(hosts, room_id, joinee, content)
         finally:
-            answer = self._answers.pop(room_id, None)
-        if answer:
+            self._answers.pop(room_id, None)
+
+    async def store_join(self, origin, room_id, *arguments, **named):
+        """Synapse begins to fetch the members only after this."""
+        position = await self._store_join(origin, room_id, *arguments, **named)
+        if answer := self._answers.pop(room_id, None):
             await self._check_stored(answer)
-        return joined
+        return position
 
     async def make_event(self, target_hosts, room_id, user_id, membership, content, params=None):
         """Prefers a template that the witnesses can vouch for.
@@ -122,14 +134,18 @@ class Joins:
         if membership != "join":
             return await self._make_event(hosts, *question)
         keys = self._witnesses.fetch_keys()
-        first = made = await self._make_event(hosts, *question)
+        made, unproven = await self._make_event(hosts, *question), []
         for tries_left in reversed(range(MOST_CONTACTS)):
             contact, join, _ = made
             try:
-                self._proven[join.event_id] = await self._witnesses.prove(join, contact, keys)
+                proof = await self._witnesses.prove(join, join.prev_event_ids(), contact, keys)
+                if proof.doubted and self._config.refuses_unverified:
+                    raise Unvouched(DOUBTED)
+                self._proven[join.event_id] = proof
                 return made
             except Unvouched as error:
                 unvouched = error
+            unproven.append((made, unvouched))
             logger.info("The template of %s for %s is unproven: %s", contact, room_id, unvouched)
             hosts = [host for host in hosts if host != contact]
             if not (self._config.is_on and unvouched.suspects_contact and hosts and tries_left):
@@ -138,11 +154,13 @@ class Joins:
                 made = await self._make_event(hosts, *question)
             except SynapseError:
                 break
+        # Each template is judged by what the witnesses have said to that one.
+        made, unvouched = min(unproven, key=lambda it: self._config.refuses(it[1].lacks_room))
         self._refuse_or_warn(room_id, unvouched)
-        return first
+        return made
 
-    def _refuse_or_warn(self, room_id: str, why: Exception):
-        if self._config.refuses_unverified:
+    def _refuse_or_warn(self, room_id: str, why: Unvouched):
+        if self._config.refuses(why.lacks_room):
             self._metrics.joins("refused").inc()
             raise SynapseError(502, f"Cannot verify the room's state: {why}", Codes.UNKNOWN)
         self._metrics.joins("unverified").inc()
@@ -172,6 +190,9 @@ class Joins:
         if not await self._in_thread(has_proven_hash, given, result, proof):
             self._note_lie(result)
             return result
+        if result.origin not in proof.witnesses:
+            # Synapse turns to another server if the one that made the template fails.
+            proof = replace(proof, contact=result.origin)
         state = await self._in_thread(proven_part, given, result.partial_state)
         answer, doubt = Answer(result.event, state, result.partial_state, proof), None
         if self._config.is_on:
@@ -183,7 +204,7 @@ class Joins:
         if doubt:
             self._refuse_or_warn(result.event.room_id, doubt)
         if result.partial_state:
-            await self._keep(result.event, proof)
+            await self._keep(result.event, proof, is_counted=bool(doubt))
         if not doubt:
             self._answers[result.event.room_id] = answer
         return result
@@ -195,18 +216,19 @@ class Joins:
         """
         join, proven, copies, doubt = result.event, answer.cited(), Copies(self._api), None
 
-        async def ask(witness: str) -> bool:
+        async def ask(witness: str) -> list[str]:
             # Until a witness has the join, it shows this server no event.
             theirs = await self._client._do_send_join(
                 join.room_version, witness, join, omit_members=result.partial_state
             )
-            await copies.add_unchecked([*theirs.state, *theirs.auth_events], witness)
-            return not await self._in_thread(copies.lacking, proven)
+            redacted = await self._witnesses.redacted(witness, join.room_id)
+            await copies.add_unchecked([*theirs.state, *theirs.auth_events], witness, redacted)
+            return proven
 
         await copies.add_checked([*result.state, *result.auth_chain])
         if await self._in_thread(copies.lacking, proven):
             try:
-                await self._witnesses.ask_in_turn(proof.witnesses, ask)
+                await self._witnesses.gather(proof, copies, ask)
             except Unvouched as error:
                 doubt = error
         state, needed = await self._in_thread(usable_part, given, copies, answer)
@@ -214,12 +236,12 @@ class Joins:
         await restore_content(self._api, join.room_id, copies, needed)
         return attr.evolve(result, state=state, auth_chain=copies.held(needed)), doubt
 
-    async def _keep(self, join, proof: Proof):
+    async def _keep(self, join, proof: Proof, is_counted: bool):
         try:
-            await self._pending.add(join, proof)
+            await self._pending.add(join, proof, is_counted)
         except OSError as error:
             if self._config.refuses_unverified:
-                self._refuse_or_warn(join.room_id, error)
+                self._refuse_or_warn(join.room_id, Unvouched(str(error)))
             logger.exception("The proof for %s will not outlast a restart", join.room_id)
 
     def _note_lie(self, result):
@@ -237,14 +259,11 @@ class Joins:
         is_stored = stored.has_all(event_ids, answer.redacted)
         is_stored = is_stored and await self._in_thread(answer.leads_to, after)
         outcome = answer.proof.outcome(is_stored)
-        self._metrics.joins(outcome).inc()
         if not answer.is_partial:
-            self._metrics.whole_states(outcome).inc()
-        if is_stored:
-            witnesses, sources = answer.proof.witnesses, answer.proof.sources
-            word = f", on the word of {sources}" if sources else ""
-            logger.info("The join of %s is %s by %s%s", join.room_id, outcome, witnesses, word)
-        else:
+            self._whole_states.report(join.room_id, answer.proof, outcome, joins=1)
+        elif not is_stored:
+            self._metrics.joins(outcome).inc()
+            await self._pending.note_counted(join.event_id)
             logger.warning("Synapse lacks a part of the proven state of %s", join.room_id)
 
 

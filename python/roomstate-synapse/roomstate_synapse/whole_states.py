@@ -6,29 +6,24 @@ are asked for the state before the join. The room stays partial until one of the
 """
 
 import logging
-import time
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
-import roomstate
-from synapse.api.errors import FederationError, HttpResponseException
-from synapse.crypto.event_signing import check_event_content_hash
-from synapse.module_api import make_deferred_yieldable
-from synapse.util.async_helpers import ObservableDeferred
-from twisted.internet import defer
+from synapse.api.errors import FederationError
 
-from . import database
+from . import database, patience
 from .config import Config
-from .copies import REDACTION, Copies, Stored, restore_content
+from .copies import REDACTION, is_blank
+from .gaps import Gaps, RoomServers
 from .internals import Overlay
 from .metrics import Metrics
-from .witnesses import PendingProofs, Proof, Unvouched, Witnesses, is_not_found
+from .pending import PendingJoin, PendingJoins, worst
+from .proven_states import ProvenStates
+from .witnesses import Proof, Unvouched, Witnesses
 
 logger = logging.getLogger(__name__)
 
-# How long a server has before the witnesses are asked as well, and the pause after all have failed.
-PATIENCE_SECONDS = 30
 # Synapse's methods on the way from an event with unknown parents to storing their states' events.
 FETCHING = (
     "_compute_event_context_with_maybe_missing_prevs",
@@ -43,141 +38,146 @@ class Attempt:
     """The context that Synapse has worked out for a join by asking one server."""
 
     context: object
+    # The events that it gave without their content.
+    blank: set[str]
     # Whether that server answers for it: it was asked about every parent, and gave no blank copy.
     is_its_word: bool
 
 
 class WholeStates:
     def __init__(
-        self, api, config: Config, metrics: Metrics, witnesses: Witnesses, pending: PendingProofs
+        self, api, config: Config, metrics: Metrics, witnesses: Witnesses, pending: PendingJoins
     ):
         self._api, self._hs, self._in_thread = api, api._hs, api.defer_to_thread
         self._config, self._metrics = config, metrics
         self._witnesses, self._pending = witnesses, pending
-        # By room: what the state before its join is called. It counts once the room is whole.
-        self._verdicts: dict[str, str] = {}
-        # By room: until when servers are waited for at gaps that the witnesses know nothing of.
-        self._deadlines: dict[str, float] = {}
+        self._states = ProvenStates(api, metrics, witnesses, pending)
+        # By room whose members are being fetched: the server joined through, and all to ask.
+        self._syncs: dict[str, tuple[str, RoomServers]] = {}
 
     def install(self):
         joining = self._hs.get_federation_handler()
         self._sync_room = joining._sync_partial_state_room
         joining._sync_partial_state_room = self.sync_room
+        self._store = self._hs.get_datastores().main
         self._receiving = receiving = self._hs.get_federation_event_handler()
         self._context_of = receiving._compute_event_context_with_maybe_missing_prevs
         receiving._compute_event_context_with_maybe_missing_prevs = self.context_of
+        self._gaps = Gaps(self._api, self._witnesses, self._states, self._context_of)
 
     async def sync_room(self, initial_destination, other_destinations, room_id):
-        """The contact has named the servers to ask, and Synapse would go through them only once."""
-        witnesses = self._pending.witnesses_of(room_id) if self._config.is_on else set()
-        servers, store = {*other_destinations, *witnesses}, self._hs.get_datastores().main
-        while True:
-            try:
-                await self._sync_room(initial_destination, servers, room_id)
-                break
-            except FederationError:
-                if not (witnesses and await store.is_host_joined(room_id, self._api.server_name)):
-                    raise
-            logger.warning("The members of %s are asked for again soon", room_id)
-            await self._api.sleep(PATIENCE_SECONDS)
-        await self._pending.forget(room_id)
-        self._deadlines.pop(room_id, None)
-        if outcome := self._verdicts.pop(room_id, None):
-            self._metrics.whole_states(outcome).inc()
+        """Synapse would go through the room's servers only once, and give up at any other failure."""
+        contact = initial_destination or ""
+        servers = RoomServers([*filter(None, [contact]), *sorted(other_destinations)])
+        self._syncs[room_id] = contact, servers
+        try:
+            while not await self._sync_once(initial_destination, other_destinations, room_id):
+                await self._api.sleep(patience.PATIENCE_SECONDS)
+        finally:
+            del self._syncs[room_id]
+        joins = self._pending.in_room(room_id)
+        if checked := [join for join in joins if join.outcome]:
+            outcome = worst(*(join.outcome for join in checked))
+            self.report(room_id, checked[0].proof, outcome, sum(not it.is_counted for it in checked))
+        await self._pending.forget(joins)
+
+    def report(self, room_id: str, proof: Proof, outcome: str, joins: int):
+        """Synapse has the room's whole state. Nothing else calls a join verified."""
+        self._metrics.whole_states(outcome).inc()
+        self._metrics.joins(outcome).inc(joins)
+        if outcome == "incomplete":
+            logger.warning("Synapse lacks a part of the whole state of %s", room_id)
+        elif outcome == "unverified":
+            logger.warning("The state of %s has entries that no witness has signed", room_id)
+        else:
+            word = f", on the word of {proof.sources}" if proof.sources else ""
+            logger.info("The join of %s is %s by %s%s", room_id, outcome, proof.witnesses, word)
+
+    async def _sync_once(self, initial_destination, other_destinations, room_id) -> bool:
+        try:
+            await self._sync_room(initial_destination, other_destinations, room_id)
+            return True
+        except Exception as error:
+            if not self._config.is_on or await self._has_left(room_id):
+                raise
+            logger.warning("The members of %s are asked for again soon: %r", room_id, error)
+            return False
+
+    async def _has_left(self, room_id: str) -> bool:
+        """A database that is away is no sign of that."""
+        with suppress(Exception):
+            return not await self._store.is_host_joined(room_id, self._api.server_name)
+        return False
 
     async def context_of(self, dest: str, event):
-        proof = self._pending.of(event.event_id)
-        if proof is None and await self._keeps_room_partial(event):
-            return await self._context_behind_gap(dest, event)
-        if proof is None:
-            return await self._context_of(dest, event)
-        if not self._config.is_on:
-            attempt = await self._attempt(dest, event)
-            with suppress(Unvouched):
-                await self._check(attempt, dest, event, proof)
-            return attempt.context
-        attempt = self._start(self._attempt, dest, event)
-        while True:
-            await self._wait(attempt, PATIENCE_SECONDS)
-            has_ended = attempt.has_called()
-            try:
-                outcome = attempt.get_result() if has_ended else None
-                return await self._check(outcome, dest, event, proof)
-            except Unvouched as error:
-                if has_ended:
-                    raise FederationError("ERROR", 403, str(error), event.event_id) from None
+        """Where the witnesses cannot tell, it fails so that Synapse tries again."""
+        try:
+            if await self._keeps_room_partial(event):
+                return await self._context_for_members(dest, event)
+        except Unvouched as error:
+            raise FederationError("ERROR", 403, str(error), event.event_id) from None
+        return await self._context_of(dest, event)
 
     async def _keeps_room_partial(self, event) -> bool:
-        """Whether Synapse has come back to an event of a verified join's room for its members."""
-        if not (self._config.is_on and self._pending.witnesses_of(event.room_id)):
-            return False
-        pool = self._hs.get_datastores().main.db_pool
-        return await pool.runInteraction(
+        """Whether Synapse has come back to an event for its members."""
+        return event.room_id in self._syncs and await self._store.db_pool.runInteraction(
             "roomstate_is_partial", database.is_partial, event.event_id
         )
 
-    async def _context_behind_gap(self, dest: str, event):
-        """The contact must not be able to keep the room partial, with an event that it alone knows.
-
-        Where the witnesses lack a parent and `dest` gives no state in time, the other parents count.
-        """
-        store, parents = self._hs.get_datastores().main, set(event.prev_event_ids())
-        held = await store.have_events_in_timeline(parents)
-        if held == parents:
+    async def _context_for_members(self, dest: str, event):
+        contact, servers = self._syncs[event.room_id]
+        joins = self._pending.in_room(event.room_id)
+        # Synapse sets that flag only on its own joins through another server.
+        if not event.internal_metadata.should_proactively_send():
+            pending = self._pending.get(event.event_id) or await self._prove_again(event, contact)
+            if pending:
+                return await self._context_of_join(dest, event, pending)
+            await self._pending.note(joins, "unverified")
             return await self._context_of(dest, event)
-        if context := await self._context_from_witnesses(event, parents - held):
-            return context
-        deadline = self._deadlines.setdefault(event.room_id, time.monotonic() + PATIENCE_SECONDS)
-        if (seconds := deadline - time.monotonic()) > 0:
-            attempt = self._start(self._context_of, dest, event)
-            await self._wait(attempt, seconds)
-            if attempt.has_called() and attempt.get_result():
-                return attempt.get_result()
-        logger.warning("Nobody gives the state at all parents of %s", event.event_id)
-        states = self._hs.get_state_handler()
-        state = await states.resolve_state_groups_for_events(event.room_id, held, False)
-        state = await state.get_state(self._hs.get_storage_controllers().state)
-        is_partial = any((await store.get_partial_state_events(held)).values())
-        return await states.compute_event_context(event, state, is_partial)
+        parents = set(event.prev_event_ids())
+        lacking = parents - await self._store.have_events_in_timeline(parents)
+        if not (lacking and self._config.is_on and (joins or await self._must_check(event, contact))):
+            return await self._context_of(dest, event)
+        context, outcomes = await self._gaps.context_of(event, lacking, contact, servers)
+        for outcome in outcomes:
+            await self._pending.note(joins, outcome)
+        return context
 
-    async def _context_from_witnesses(self, event, lacking: set[str]):
-        """None if `threshold` witnesses have no state at one of those parents."""
-        ask_for_ids, found = self._hs.get_federation_client().get_room_state_ids, []
-
-        async def ask(witness: str) -> bool:
-            try:
-                for parent in lacking:
-                    await self._ask_as_member(ask_for_ids, witness, event.room_id, parent)
-            except HttpResponseException as error:
-                if is_not_found(error):
-                    return False
-                raise
-            found.append(await self._context_of(witness, event))
-            return True
-
+    async def _prove_again(self, join, contact: str) -> PendingJoin | None:
+        """Its proof is lost, or the witnesses could not give one. None if it may do without."""
         try:
-            await self._witnesses.ask_in_turn(self._pending.witnesses_of(event.room_id), ask)
+            proof = await self._witnesses.prove(join, join.prev_event_ids(), contact)
         except Unvouched as error:
-            raise FederationError("ERROR", 403, str(error), event.event_id) from None
-        return found[0] if found else None
+            if self._config.refuses(error.lacks_room):
+                raise
+            logger.warning("The members of %s are not verified: %s", join.room_id, error)
+            return None
+        with suppress(OSError):
+            await self._pending.add(join, proof, is_counted=True)
+        return self._pending.get(join.event_id)
 
-    def _start(self, ask, dest: str, event) -> ObservableDeferred:
-        """Asks a server in the background. The result is None if that fails."""
+    async def _must_check(self, event, contact: str) -> bool:
+        """For a room without a proof, which may have been lost."""
+        try:
+            await self._witnesses.require_room(event.room_id, contact)
+        except Unvouched as error:
+            return self._config.refuses(error.lacks_room)
+        return True
 
-        async def ask_or_fail():
+    async def _context_of_join(self, dest: str, join, pending: PendingJoin):
+        if not self._config.is_on:
+            attempt = await self._attempt(dest, join)
+            with suppress(Unvouched):
+                await self._check(attempt, dest, join, pending)
+            return attempt.context
+        question = patience.Question(self._api, self._attempt, dest, join)
+        while True:
+            attempt, has_ended = await question.answer(), question.has_ended
             try:
-                return await ask(dest, event)
-            except Exception as error:
-                logger.warning("%s gives no state before %s: %s", dest, event.event_id, error)
-                return None
-
-        start = self._api.run_as_background_process
-        return ObservableDeferred(start("roomstate_whole_state", ask_or_fail))
-
-    async def _wait(self, attempt: ObservableDeferred, seconds: float):
-        with suppress(defer.TimeoutError):
-            ended = attempt.observe().addTimeout(seconds, self._hs.get_reactor())
-            await make_deferred_yieldable(ended)
+                return await self._check(attempt, dest, join, pending)
+            except Unvouched:
+                if has_ended:
+                    raise
 
     async def _attempt(self, dest: str, join) -> Attempt:
         """Keeps blank state events out of the database, where they could get others rejected.
@@ -188,7 +188,7 @@ class WholeStates:
 
         async def store_unless_blank(room_id: str, events):
             events = list(events)
-            found = (it for it in events if it.is_state() and not check_event_content_hash(it))
+            found = (it for it in events if it.is_state() and is_blank(it))
             blank.update(await self._in_thread(set, (it.event_id for it in found)))
             if self._config.is_on:
                 events = [it for it in events if it.event_id not in blank and it.type != REDACTION]
@@ -199,84 +199,40 @@ class WholeStates:
             setattr(overlay, name, partial(getattr(type(receiving), name), overlay))
         held = await self._hs.get_datastores().main.have_events_in_timeline(join.prev_event_ids())
         context = await overlay._compute_event_context_with_maybe_missing_prevs(dest, join)
-        return Attempt(context, is_its_word=not held and not blank)
+        return Attempt(context, blank, is_its_word=not held and not blank)
 
-    async def _check(self, attempt: Attempt | None, dest: str, join, proof: Proof):
+    async def _check(self, attempt: Attempt | None, dest: str, join, pending: PendingJoin):
         """The join's context in the proven state. In `shadow` mode, it only counts and logs."""
         if attempt and attempt.context.partial_state:
             # Synapse comes back to the join once its parents have their members.
             return attempt.context
+        proof, states = pending.proof, self._states
         given = await attempt.context.get_prev_state_ids() if attempt else {}
-        is_proven = await self._is_proven(given, proof)
-        if is_proven and await self._is_stored(given, set()):
-            self._note(join, proof, is_stored=True)
+        is_proven = bool(await states.fitting(given, proof))
+        if is_proven and await states.is_stored(given, set()):
+            await self._pending.note([pending], proof.outcome(is_stored=True))
             return attempt.context
 
-        state, copies = await self._ask_witnesses(join, proof)
-        lacking = await self._in_thread(copies.lacking, state.values())
-        if attempt and attempt.is_its_word and not is_proven and not lacking:
+        fetched = await states.fetch(join, proof, blank=attempt.blank if attempt else ())
+        doubted = await self._doubted_entries(given, fetched.state, proof)
+        if attempt and attempt.is_its_word and not (is_proven or fetched.lacking or doubted):
             self._metrics.lies("state_ids").inc()
             logger.error("%s has given a false whole state for %s", dest, join.room_id)
-        redacted = lacking & copies.events.keys()
-        if self._config.is_on:
-            return await self._store(join, proof, state, copies, redacted)
-        self._note(join, proof, is_stored=is_proven and await self._is_stored(state, redacted))
-        return attempt.context
-
-    async def _ask_witnesses(self, join, proof: Proof) -> tuple[dict, Copies]:
-        """The proven state, and copies of those of its events that Synapse does not have whole."""
-        state, copies = {}, Copies(self._api)
-        transport = self._hs.get_federation_client().transport_layer
-        ask_for_state = partial(transport.get_room_state, join.room_version)
-
-        async def ask(witness: str) -> bool:
-            answer = await self._ask_as_member(ask_for_state, witness, join.room_id, join.event_id)
-            entries = (((it.type, it.state_key), it.event_id) for it in answer.state)
-            given = await self._in_thread(dict, entries)
-            if not await self._is_proven(given, proof):
-                self._metrics.lies("witness").inc()
-                raise ValueError("its state is not the proven one")
-            state.update(given)
-            events = [*answer.state, *answer.auth_events]
-            unread = (it.event_id for it in events if it.event_id not in copies.sound)
-            copies.sound |= (await Stored.read(self._api, await self._in_thread(set, unread))).whole
-            await copies.add_unchecked(events, witness)
-            return not await self._in_thread(copies.lacking, state.values())
-
-        await self._witnesses.ask_in_turn(proof.witnesses, ask)
-        return state, copies
-
-    async def _ask_as_member(self, ask, witness: str, room_id: str, event_id: str):
-        """A witness answers only servers in the room, and the contact may have kept our join."""
-        with suppress(HttpResponseException):
-            return await ask(witness, room_id, event_id)
-        client, store = self._hs.get_federation_client(), self._hs.get_datastores().main
-        for join in await store.get_events_as_list(self._pending.joins_of(room_id)):
-            with suppress(HttpResponseException):
-                await client._do_send_join(join.room_version, witness, join, omit_members=True)
-        return await ask(witness, room_id, event_id)
-
-    async def _store(self, join, proof: Proof, state: dict, copies: Copies, redacted: set[str]):
-        """Like Synapse, this leaves out of the state what cannot be stored, as for a lost key."""
-        needed = await self._in_thread(copies.with_auth_chain, state.values())
-        await restore_content(self._api, join.room_id, copies, needed)
-        await self._receiving._auth_and_persist_outliers(join.room_id, copies.held(needed))
-        stored = await Stored.read(self._api, state.values())
-        self._note(join, proof, is_stored=stored.has_all(state.values(), redacted))
-        held = stored.whole | stored.blank | stored.rejected
-        state = await self._in_thread(dict, (it for it in state.items() if it[1] in held))
+        if not self._config.is_on:
+            is_stored = is_proven and await states.is_stored(fetched.state, fetched.redacted)
+            await self._pending.note([pending], proof.outcome(is_stored))
+            return attempt.context
+        state, is_stored = await states.store(join.room_id, fetched)
+        is_stored = is_stored and bool(attempt or not proof.doubted)
+        await self._pending.note([pending], "unverified" if doubted else proof.outcome(is_stored))
         return await self._hs.get_state_handler().compute_event_context(
-            join, state_ids_before_event=state, partial_state=False
+            join, state_ids_before_event=state | doubted, partial_state=False
         )
 
-    async def _is_proven(self, state, proof: Proof) -> bool:
-        entries = await self._in_thread(list, state.items())
-        return await self._in_thread(roomstate.is_state, entries, proof.state_hash)
-
-    async def _is_stored(self, state, redacted: set[str]) -> bool:
-        return (await Stored.read(self._api, state.values())).has_all(state.values(), redacted)
-
-    def _note(self, join, proof: Proof, is_stored: bool):
-        self._verdicts[join.room_id] = proof.outcome(is_stored)
-        if not is_stored:
-            logger.warning("Synapse lacks a part of the whole state of %s", join.room_id)
+    async def _doubted_entries(self, given, proven: dict, proof: Proof) -> dict:
+        """The contact's entries that only the witnesses may have rejected. None lifts a ban."""
+        doubted = set(proof.doubted)
+        entries = {key: it for key, it in given.items() if it in doubted} if doubted else {}
+        replaced = await self._store.get_events_as_list([proven[it] for it in entries.keys() & proven])
+        bans = {(it.type, it.state_key) for it in replaced if it.content.get("membership") == "ban"}
+        return {key: it for key, it in entries.items() if key not in bans}

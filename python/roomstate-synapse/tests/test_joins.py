@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
 from harness import ADMIN, MEMBER, Room, SynapseTest, blanked, in_reactor, key_of, parse
-from roomstate_synapse import Roomstate, whole_states, witnesses
+from roomstate_synapse import Roomstate, patience, pending
 from signedjson.sign import sign_json
 from synapse.api.errors import HttpResponseException, SynapseError
 from synapse.federation.transport.client import SendJoinResponse, StateRequestResponse
@@ -16,6 +16,7 @@ from twisted.internet.defer import Deferred
 
 TROLL = "@troll:far.test"
 ENCRYPTION = {"algorithm": "m.megolm.v1.aes-sha2"}
+NOT_FOUND = HttpResponseException(404, "Not Found", b'{"errcode": "M_NOT_FOUND"}')
 
 
 def padded(event: dict) -> dict:
@@ -36,6 +37,8 @@ class Remote:
         self.before = {}
         # What it makes of the join that it gives back.
         self.echo = lambda join: join
+        # The events that it lists as redacted, whichever copies it gives.
+        self.redacted: list[str] = []
 
     def blank(self, *labels: str):
         self.copies |= {label: blanked(self.copies[label]) for label in labels}
@@ -77,7 +80,7 @@ class Remote:
     def event(self, event_id: str):
         copies = [it for label, it in self.copies.items() if self.room.ids[label] == event_id]
         if not copies:
-            raise HttpResponseException(404, "Not Found", b"{}")
+            raise NOT_FOUND
         return {"pdus": copies}
 
     def chain(self) -> list:
@@ -101,7 +104,7 @@ class JoinTest(SynapseTest):
 
     def shorten_patience(self):
         """Only where a server is silent. On a slow machine, any server would then pass for that."""
-        self.enterContext(patch.object(whole_states, "PATIENCE_SECONDS", 0.2))
+        self.enterContext(patch.object(patience, "PATIENCE_SECONDS", 0.2))
 
     def is_state(self, entries, _state_hash, members_hash=None) -> bool:
         def proven(pairs):
@@ -116,13 +119,18 @@ class JoinTest(SynapseTest):
         self.room.add("parent", {"type": "m.room.message"})
         self.servers = {name: Remote(self.room) for name in ("contact", "w1", "w2")}
         self.contact, self.w1, self.w2 = self.servers.values()
-        config = {"mode": mode, "witnesses": ["w1", "w2"], "unverifiable": unverifiable}
+        config = {"mode": mode, "witnesses": ["w1", "w2"]}
+        config |= {"unverifiable": unverifiable} if unverifiable else {}
         self.own = await self.synapse(config | settings)
         self.user = f"@user:{self.own.hs.hostname}"
         http = self.own.hs.get_federation_http_client()
-        http.get_json = AsyncMock(return_value={"verify_keys": {}})
+        http.get_json = self.get_json
         http.post_json = AsyncMock(return_value={"proof": ""})
         self.own.hs.get_federation_client().transport_layer = self.transport()
+
+    async def get_json(self, server: str, _path: str, **_) -> dict:
+        redacted = [self.room.ids[it] for it in self.servers[server].redacted]
+        return {"verify_keys": {}, "events": redacted}
 
     def transport(self):
         def ask(server: str, *question):
@@ -189,7 +197,9 @@ class JoinTest(SynapseTest):
             content = (blanked(event) if label in blank else event)["content"]
             self.assertEqual(stored.get_pdu_json()["content"], content, label)
 
-    def assert_counts(self, join="verified", whole="verified", lies=0):
+    def assert_counts(self, join=None, whole="verified", lies=0):
+        """By default a join is called what its whole state is called."""
+        join = join or whole
         lied = sum(self.own.count("lies", source=it) for it in ("send_join", "state_ids"))
         counts = (
             self.own.count("joins", outcome=join),
@@ -379,7 +389,7 @@ class SendJoin(JoinTest):
     @in_reactor
     async def test_a_join_whose_proof_cannot_be_saved_is_refused(self):
         await self.start()
-        with patch.object(witnesses, "write_durably", side_effect=OSError("disk full")):
+        with patch.object(pending, "write_durably", side_effect=OSError("disk full")):
             with self.assertRaisesRegex(SynapseError, "Cannot verify.*disk full"):
                 await self.begin_join()
         self.assertFalse(await self.own.current_state(self.room))

@@ -42,7 +42,7 @@ class Settings(unittest.TestCase):
 class Refusals(unittest.TestCase):
     def test_every_witness_is_accounted_for(self):
         config = Roomstate.parse_config({"witnesses": ["a", "b", "c"]})
-        absent = {"b": HttpResponseException(404, "Not Found", b"")}
+        absent = {"b": HttpResponseException(404, "Not Found", b'{"errcode": "M_NOT_FOUND"}')}
         self.assertEqual(
             why_unvouched(config, "a", {("state", "members"): ["c"]}, absent),
             "1 of the witnesses agree, and 2 must (c signed state; b does not hold this room; "

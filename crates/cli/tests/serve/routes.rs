@@ -110,6 +110,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("state/{event_id}/chunk", get("?range="), Room),
         ("keys", Post(json!({})), Room),
         ("followers", Post(json!({"followers": []})), Room),
+        ("redacted_state", get(""), Room),
         ("newcomers", Post(json!([])), Room),
         ("ended_invites", Post(json!([])), Others),
     ];

@@ -91,6 +91,9 @@ impl WitnessReply {
 pub struct JoinProofResponse {
     /// A [`JoinProof`](roomstate_certificate::JoinProof), in unpadded base64.
     pub proof: String,
+    /// Rejected events that Synapse may have accepted, since it judges by redacted power levels.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubted: Vec<EventId>,
 }
 
 /// The answer to `POST …/join_proof?assumed=true`, if the state rests on other servers' word.

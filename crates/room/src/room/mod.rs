@@ -1,5 +1,6 @@
 //! Taking events in.
 
+mod after_redaction;
 mod ancient;
 mod assuming;
 mod checkpoints;

@@ -35,6 +35,12 @@ pub(crate) struct Redactions {
     pub acls_made_whole: u64,
 }
 
+impl Redactions {
+    pub fn obeyed_targets(&self) -> impl Iterator<Item = &EventId> {
+        self.obeyed.keys()
+    }
+}
+
 impl<L: Log> Room<L> {
     /// The position of the first accepted redaction that has not been [judged](Self::judge).
     pub fn unjudged_redaction(&self) -> Option<Position> {

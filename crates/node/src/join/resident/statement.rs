@@ -17,7 +17,9 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::Resident;
-use crate::{JobError, Priority, RoomHandle};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+const MAX_DOUBTED: usize = 10_000;
 
 #[derive(Deserialize)]
 pub(super) struct StatementQuery {
@@ -26,6 +28,9 @@ pub(super) struct StatementQuery {
     /// Whether an attestation will do for a join proof.
     #[serde(default)]
     assumed: bool,
+    /// Whether a join proof is to list the rejections that Synapse may not share.
+    #[serde(default)]
+    doubted: bool,
 }
 
 /// A question to this witness. The asker's signature is not checked: finding a newcomer's key would
@@ -72,7 +77,15 @@ pub(super) async fn serve_join_proof(
     // The statement has just made this state ready to read, and the asker has paid for that.
     let members = room.run(Priority::Join, move |room| Ok(room.members_hash(&at)?)).await?;
     let proof = base64::encode(JoinProof { members, signed }.to_bytes());
-    Ok(Json(JoinProofResponse { proof }).into_response())
+    let list = |room: &mut LiveRoom| Ok(room.doubted_rejections(MAX_DOUBTED));
+    let doubted = match (query.doubted, asker.0) {
+        (false, _) => Vec::new(),
+        (true, None) => room.run(Priority::Join, list).await?,
+        (true, Some(it)) => {
+            room.run_as(asker.sender(&it.to_string()), Priority::Join, list).await?
+        }
+    };
+    Ok(Json(JoinProofResponse { proof, doubted }).into_response())
 }
 
 async fn read(

@@ -1,0 +1,15 @@
+# One failed request made the module drop a ban, and say "verified"
+
+**How it showed.** While Synapse fetched the members, a merge came with one parent in a gap. The witness was behind, and the contact was down for some seconds. The banned user was then joined again. A stock Synapse kept the ban.
+
+**Found by.** A model that tested the Synapse module.
+
+**Cause.** If the one server that was asked gave no state at the gap, the module stored the state of the other parents alone. That was meant to stop a contact from keeping the room partial with an event that only it knows.
+
+**Fix.** `gaps.py` fails, so that Synapse tries again, while the witnesses may catch up. After 30 seconds it asks up to three of the room's servers. If none answers, it resolves the other parents with the state that Synapse had stored when the event came, which has the ban. The room is called `unverified` if that adds anything to a parent's state.
+
+**What failed.** Failing until the witnesses sign was ruled out on paper. A witness that is behind and a contact that withholds a parent look the same, so that contact could keep the room partial for ever, which `test_an_event_that_only_the_contact_knows_cannot_keep_the_room_partial` forbids. So one state that no witness has signed can still be stored: the one that a stock Synapse would have.
+
+**Test.** The scenario `one-failed-request-drops-no-ban`.
+
+**Cost.** Such a room stays partial 30 seconds longer.
