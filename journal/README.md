@@ -229,6 +229,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An export that was continued after a lost disk silently lacked events](bugs/a-continued-export-lacked-events.md).
 - [A copy that a replica had parked from gossip first was never handed back](bugs/a-copy-parked-from-gossip-was-not-handed-back.md).
 - [A creator who had left a private room could read it whenever it liked](bugs/a-creator-who-had-left-read-the-room.md).
+- [An event that was sent just before a gap was crossed left the state, and reached nobody](bugs/a-crossing-dropped-an-acknowledged-event.md).
 - [A crowd of joins kept a member's moderator from kicking anybody](bugs/a-crowd-of-joins-kept-a-member-from-kicking.md).
 - [In a room where no resident's user may send messages, members never caught up with a burst of joins](bugs/a-crowded-room-in-which-nobody-may-speak-left-members-behind.md).
 - [A file that was cut inside a large row kept the server from ever starting](bugs/a-cut-file-stopped-a-server.md).
@@ -264,6 +265,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A further user's join ended with the first user's error](bugs/a-further-user-got-the-first-user-s-error.md).
 - [A further user's join was judged by the copy of a room that its server had left](bugs/a-further-user-joined-a-room-that-was-left.md).
 - [One room with a gap stopped everything from that Synapse, in all rooms](bugs/a-gap-in-one-room-stopped-all-rooms.md).
+- [A gap was never crossed if one of our two users was kicked within it](bugs/a-gap-was-not-crossed-after-one-user-s-kick.md).
 - [Another user's leave made a resident forget its waiting kick](bugs/a-guest-s-leave-hid-a-waiting-kick.md).
 - [After a heal, a server's next event passed over its own acknowledged events, and undid them](bugs/a-heal-passed-over-own-events.md).
 - [After a large heal, all that a resident sends is left out of the others' events and of members' state for ten minutes](bugs/a-healed-resident-s-events-are-held-back.md).
@@ -340,6 +342,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A hostile moderator could have the residents of a large room refuse messages and joins](bugs/a-moderator-s-backlog-stops-messages.md).
 - [A ban of a moderator still undoes that moderator's bans beside a very large crowd or a far branch](bugs/a-moderator-s-ban-still-undoes-its-bans-on-some-forks.md).
 - [A moderator's large bans put off its own ban, and a flood the closing of a room](bugs/a-moderator-s-large-bans-put-off-its-own-ban.md).
+- [The script that moves rooms passed, and dropped events behind an assumption](bugs/a-move-dropped-events-behind-an-assumption.md).
+- [A move obeyed a redaction that the server had ignored](bugs/a-move-obeyed-an-ignored-redaction.md).
 - [A new key and an older backup shut a notary out of its own room](bugs/a-new-key-shut-a-notary-out.md).
 - [An emptied server took a new replica's old copy of a room for the present](bugs/a-new-replica-s-old-copy-passed-for-the-present.md).
 - [A new resident's `explain` called an event unknown whose state it was giving](bugs/a-new-resident-called-an-answered-event-unknown-in-explain.md).
@@ -381,6 +385,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Two honest residents differed for good once one took the other for removed](bugs/a-removal-was-undone-on-one-side-only.md).
 - [A removed member's last pages showed a kicked user's message, and obeyed a demoted moderator](bugs/a-removed-member-obeys-a-demoted-moderator.md).
 - [A member that was removed on another branch showed the messages of a user whose ban it had shown](bugs/a-removed-member-showed-a-banned-users-messages.md).
+- [A resident that was removed behind a gap acknowledged messages that reached nobody](bugs/a-removed-resident-acknowledged-messages.md).
 - [A kicked or banned server read all later messages of a knock room](bugs/a-removed-server-widened-what-it-may-read.md).
 - [A repair brought back a replaced or withdrawn assumption, although the room's file was intact](bugs/a-repair-brings-back-a-replaced-assumption.md).
 - [A repair brought back a withdrawn assumption, although the withdrawal was intact](bugs/a-repair-brought-back-a-withdrawn-assumption.md).
@@ -392,6 +397,14 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A kicked moderator got a redaction obeyed by repeating its join on a fork](bugs/a-repeated-join-got-a-redaction-past-a-kick.md).
 - [`audit` missed a reset if the merging event was rejected](bugs/a-reset-at-a-rejected-merge-was-missed.md).
 - [A resident kept a message blank for minutes or days, although others had it whole](bugs/a-resident-kept-a-message-blank.md).
+- [After a join was forgotten and made again, nothing was sent to Synapse until a restart](bugs/a-second-join-sent-nothing-to-synapse.md).
+- [Ten seconds without the source made an assumption where there was no gap](bugs/a-short-outage-passed-for-a-gap.md).
+- [One message from a stuck resident lifted a ban on Synapse](bugs/a-stuck-resident-s-message-lifted-a-ban.md).
+- [A server that was stuck in a space let a banned user into a restricted room](bugs/a-stuck-server-vouched-for-a-banned-user.md).
+- [One transaction that a proxy refused as too large stopped a follower's room for good](bugs/a-transaction-that-was-too-large-stopped-a-room.md).
+- [Withdrawing an assumption made by hand lost a ban that was not yet delivered](bugs/a-withdrawal-lost-an-undelivered-ban.md).
+- [An event that was sent just after a withdrawal was never delivered, and left the state](bugs/an-event-sent-after-a-withdrawal-was-never-delivered.md).
+- [An event that Synapse dropped after its 200 was never sent again](bugs/an-event-that-synapse-dropped-was-never-sent-again.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
@@ -634,6 +647,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member without power made a resident grow by 15 MB a second](bugs/stalled-ancestors-piled-up.md).
 - [A stranger could make a server keep 32 MiB of key documents for every room](bugs/stapled-key-documents-had-no-bound-over-all-rooms.md).
 - [Strangers that pushed for an unreadable room stopped all rooms of a Synapse](bugs/strangers-filled-an-unreadable-room-s-notes.md).
+- [Synapse dropped most of any backlog of over 100 events, redactions included](bugs/synapse-dropped-most-of-a-backlog.md).
 - [A server's 32nd change of key is refused by those that have seen the earlier ones](bugs/the-32nd-change-of-key-is-refused.md).
 - [The simulation's checker refused a good certificate](bugs/the-checker-refused-a-good-certificate.md).
 - [The simulation blamed a member for two events that were made after it had lost its disk](bugs/the-checker-wiped-a-member-before-a-ban-was-made.md).

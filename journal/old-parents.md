@@ -24,3 +24,5 @@ parent. To refuse sends would let that member silence the server until its opera
 extremities would acknowledge an event whose verdict is unknown. A partitioned Synapse sends the same events. `assume.from` ends the gap.
 
 **A gap is noticed only once its server has shown it.** An event that is not sent here, or that lacks its key, counts from the next question, up to 20 seconds later.
+
+The first of these choices was [later reversed](bugs/a-stuck-resident-s-message-lifted-a-ban.md).

@@ -30,7 +30,16 @@ from lib.gaps import (
 )
 from lib.hostile import MATRIX, Hostile, canonical, event_id
 from lib.members import Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout, within
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+    within,
+)
 
 TOPIC = "m.room.topic", ""
 
@@ -49,6 +58,7 @@ def try_topic(server, room):
     return reply.status == 200 and reply.json["event_id"]
 
 
+@must_hold
 def event_sent_before_a_crossing_is_kept():
     """A comes back to a gap, and its user sets the topic before the gap is crossed. In the control it does so afterwards."""
     with set_up():
@@ -88,12 +98,39 @@ def gap_hides_no_earlier_messages():
     require(within(10, lambda: not not_shown()), f"`messages` no longer has what these users had said before the gap: {not_shown()}")
 
 
+@must_hold
 def backlog_reaches_synapse():
     """While Synapse is down, A's user sends 300 messages and redacts an older one. In the control there are 30."""
+    require_backlog_to_arrive()
+
+
+@must_hold
+def backlog_reaches_a_synapse_with_its_default_limits():
+    """The same, while Synapse slows down and refuses a server that asks too often."""
+    require_backlog_to_arrive(rc_federation={})
+
+
+@must_hold
+def event_sent_in_a_partition_outlasts_the_crossing():
+    """While A and its source are cut apart, Synapse purges history and A's user sets the topic. Nobody speaks on A afterwards.
+    In the control nothing is purged."""
+    with set_up():
+        home, server, room = shared_room(patience=2)
+        await_state(server, room, home.tell(room))
+        unreachable(home, server)
+        CONTROL or make_gap(home, room, [])
+        require(topic := try_topic(server, room), "the topic is refused")
+        unreachable()
+        await_state(server, room, home.tell(room))
+    require_topic_everywhere(home, server, room, topic)
+
+
+def require_backlog_to_arrive(**settings):
     with set_up():
         home, server, room = shared_room()
         await_event(home, secret := server.say(room, "secret"))
         home.stop()
+        home.configure(**settings)
         half = 15 if CONTROL else 150
         sent = [server.say(room) for _ in range(half)]
         sent += [server.send(room, "m.room.redaction", {"redacts": secret}), *(server.say(room) for _ in range(half))]
@@ -105,6 +142,7 @@ def backlog_reaches_synapse():
     eventually(100, check)
 
 
+@must_hold
 def withdrawal_loses_no_undelivered_ban():
     """Beyond a state that is assumed by hand, A's user bans somebody while Synapse is out of reach. The operator withdraws the
     assumption, and assumes a later state. In the control the ban is delivered first."""
@@ -132,6 +170,7 @@ def withdrawal_loses_no_undelivered_ban():
     eventually(45, check)
 
 
+@must_hold
 def event_sent_after_a_withdrawal_is_kept():
     """While the source is out of reach, A's user speaks, the operator withdraws an assumption that the server had made, and
     the user sets the topic. In the control nothing is withdrawn."""
@@ -152,6 +191,7 @@ def event_sent_after_a_withdrawal_is_kept():
     require_topic_everywhere(home, server, room, topic)
 
 
+@must_hold
 def event_that_synapse_dropped_is_sent_again():
     """While Synapse is down, B joins through A, and A's user sets the topic. B is down for Synapse's first 8 seconds. In the control it is up."""
     with set_up():
@@ -170,6 +210,7 @@ def event_that_synapse_dropped_is_sent_again():
     require(within(90, lambda: home.entries(room).get(TOPIC) == topic), f"90 s after the last fault Synapse lacks A's topic. {standing(server, room)}")
 
 
+@must_hold
 def second_join_sends_to_synapse():
     """A join through Synapse stops at a gap. The operator forgets it, joins again and assumes a state. In the control it is not forgotten."""
     def join():
@@ -234,6 +275,7 @@ def ended_invite_keeps_its_place_in_the_queue():
     require(order == sorted(order), f"Synapse has them in the order {order}")
 
 
+@must_hold
 def stuck_server_vouches_for_no_banned_user():
     """A is stuck at a gap in a space, in which a Synapse user is then banned. That user joins A's room, which is restricted to
     the space's members. In the control there is no gap."""
@@ -403,6 +445,7 @@ def refilled_replica_sends_what_was_queued():
     require(within(60, lambda: all(map(home.has, sent))), f"after 60 s Synapse has the message and the ban: {[*map(home.has, sent)]}")
 
 
+@must_hold
 def gap_is_crossed_although_one_user_was_kicked_in_it():
     """A has two users in the room, and follows Synapse. While the two servers are cut apart, the later user is kicked and history
     is purged. In the control nobody is kicked."""
@@ -461,4 +504,5 @@ run([event_sent_before_a_crossing_is_kept, gap_hides_no_earlier_messages, backlo
      withdrawal_shows_a_banned_server_nothing, new_key_under_an_old_id_is_taken, auto_join_makes_a_member_a_resident,
      auto_join_follows_a_corrected_upgrade, synapse_learns_that_its_invite_has_ended, refilled_replica_sends_what_was_queued,
      gap_is_crossed_although_one_user_was_kicked_in_it, synapse_is_sent_to_again_after_its_kick_has_failed,
+     backlog_reaches_a_synapse_with_its_default_limits, event_sent_in_a_partition_outlasts_the_crossing,
      withdrawal_keeps_the_messages_between_two_gaps], seconds=240)

@@ -57,6 +57,7 @@ from lib.scenarios import (
     FOLDER,
     Background,
     execute,
+    must_hold,
     program,
     require,
     run,
@@ -542,6 +543,7 @@ def member_s_sync_gives_quickly_redacted_messages():
     require(not lacking, f"{len(lacking)} of {len(sent)} messages never come, without `limited`")
 
 
+@must_hold
 def short_outage_is_no_gap():
     """A follows Synapse, and comes back to 500 new messages. A page of history takes half a second. Just after A's first question,
     Synapse's proxy answers 502 for 9.4 seconds. Nothing is purged. In the control there is no outage."""
@@ -568,6 +570,7 @@ def short_outage_is_no_gap():
                 f"A has made {len(assumptions(server, room))} assumption, and the state at the newest event gets {server.state(room, last).status}")
 
 
+@must_hold
 def refused_transaction_is_made_smaller():
     """A Matrix server is down while A's user sends 30 messages of 40 KB. Its proxy answers 413 to more than 1 MiB, as nginx does by
     default. In the control there are 20."""

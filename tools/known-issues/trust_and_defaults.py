@@ -137,16 +137,31 @@ def one_resident_cannot_have_a_member_erase_the_owner_s_message():
     require_no_erasure(room, member, redact(target), target)
 
 
+@must_hold
 def stuck_resident_s_message_resets_nothing_on_synapse():
     """While a resident is down, a moderator on Synapse bans a troll and is demoted, and an invite is redacted. The resident
     says that it is stuck. Its user's message may be refused, and must not lift that ban. In the control nothing is redacted."""
+    require_ban_to_outlast_a_message(is_chosen=True)
+
+
+def message_resets_nothing_on_a_synapse_that_joined_through_us():
+    """The same in a room of the resident's, where its operator has chosen no server."""
+    require_ban_to_outlast_a_message(is_chosen=False)
+
+
+def require_ban_to_outlast_a_message(is_chosen):
     home, resident = Home().start(), Server("A").start()
     troll_id = f"@troll:{home.name}"
     with set_up():
         moderator, troll, _ = (home.register(name) for name in ("moderator", "troll", "guest"))
-        room = home.create(power_level_content_override={"users": {f"@moderator:{home.name}": 50}})
-        home.do(room, "join", moderator), home.do(room, "join", troll)
-        resident.settle_in(room, [home], 60)
+        users = {f"@moderator:{home.name}": 50}
+        if is_chosen:
+            room = home.create(power_level_content_override={"users": users})
+        else:
+            resident.send(room := resident.create(), "m.room.power_levels", {"users": users | {home.user: 100}}, state_key="")
+            home.join(room, resident)
+        home.join(room, resident, moderator), home.join(room, resident, troll)
+        is_chosen and resident.settle_in(room, [home], 60)
         require_alike([resident], room, home.tell(room), 60)
         resident.kill()
         home.do(room, "invite", user_id=f"@guest:{home.name}", reason="a typo")
@@ -158,7 +173,7 @@ def stuck_resident_s_message_resets_nothing_on_synapse():
         home.stop()  # which empties its queue, as a long outage does
         home.start()
         resident.start()
-        is_stuck = lambda: (resident.ok("the status", f"{API}/status").json["rooms"][0]["detail"] or {}).get("stuck")
+        is_stuck = lambda: (resident.ok("the status", f"{API}/status").json["rooms"][0]["detail"] or {}).get("stuck" if is_chosen else "missing_whole")
         require(within(40, lambda: is_stuck() or resident.membership(room, troll_id) == "ban"), "A is neither stuck nor has the ban")
     if (sent := try_send(resident, room, {"msgtype": "m.text", "body": "hello"})).status != 200:
         return require(sent.status in (429, 503), f"the message gets {sent}")
@@ -376,6 +391,7 @@ def liar_cannot_make_the_module_skip_its_check():
         require(found == "ban", f"Synapse has joined, and the banned user's membership is {found}")
 
 
+@must_hold
 def removed_resident_acknowledges_no_message():
     """While a resident is down, a new moderator on Synapse kicks its user. Once it knows that this Synapse, which is its contact
     and the only other server, refuses it, it must acknowledge no message. In the control the room's owner kicks."""
@@ -548,6 +564,7 @@ run([upgrade_keeps_the_replicas_of_the_old_variable,
      new_account_does_not_inherit_a_lost_one_s_rooms,
      liar_cannot_make_the_module_skip_its_check,
      removed_resident_acknowledges_no_message,
+     message_resets_nothing_on_a_synapse_that_joined_through_us,
      folder_that_is_put_back_on_default_settings_is_noticed,
      retry_of_a_message_after_a_crash_is_sent,
      one_resident_cannot_give_a_member_s_client_a_false_state,

@@ -24,6 +24,7 @@ from lib.scenarios import (
     Background,
     eventually,
     execute,
+    must_hold,
     program,
     require,
     run,
@@ -77,6 +78,7 @@ def import_into_an_emptied_folder_keeps_the_loss():
     require(not any(wrong.values()), ", ".join(what for what in wrong if wrong[what]))
 
 
+@must_hold
 def move_keeps_events_behind_an_assumption():
     """Three acknowledged messages wait behind a gap, and the operator has assumed the state at the next one. The script of
     "Moving rooms as events" must fail, or export them. In the control nothing is assumed, and it fails."""
@@ -412,6 +414,7 @@ def deleted_room_is_in_no_user_s_list():
         require(not joined, f"2 s after its deletion the room is listed as joined, with caught_up: {joined and joined[0]['status']['caught_up']}")
 
 
+@must_hold
 def move_keeps_an_ignored_redaction_ignored():
     """A demoted moderator's redaction is ignored. The admin, who has not seen it, then promotes that moderator again. After the guide's
     move, the message must still have its words. In the control the moderator stays demoted."""

@@ -121,6 +121,9 @@ pub struct RoomDetail {
     /// taken. Meanwhile this server signs no fresh time, and offers no joins and no feed.
     #[serde(default)]
     pub stuck: bool,
+    /// Some of the Matrix servers that have yet to show events which they were sent.
+    #[serde(default)]
+    pub undelivered: Vec<Undelivered>,
     /// How many heads it has.
     pub head_count: usize,
     /// Its heads.
@@ -167,6 +170,18 @@ pub struct RoomDetail {
     /// The last ten state resets of the present state, newest first.
     #[serde(default)]
     pub state_resets: Vec<StateReset>,
+}
+
+/// The events that a Matrix server has not shown yet.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Undelivered {
+    /// Its name.
+    #[schema(value_type = String)]
+    pub server: ServerName,
+    /// How many are being sent to it. More may wait behind them.
+    pub owed: usize,
+    /// How many it has taken again and again without storing them.
+    pub given_up: usize,
 }
 
 /// A room in which the server takes part without holding it.

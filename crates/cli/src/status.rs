@@ -225,6 +225,10 @@ impl Report {
             let events = Count(detail.postponed, "event");
             write!(f, "\n    {events} on very old parents put off, since each is a huge merge")?;
         }
+        for it in &detail.undelivered {
+            let events = Count(it.owed + it.given_up, "event");
+            write!(f, "\n    {events} not delivered to {}, {} given up", it.server, it.given_up)?;
+        }
         let lacks_some = detail.stuck
             || !detail.missing.is_empty()
             || !detail.missing_whole.is_empty()

@@ -59,7 +59,7 @@ fn add_followers(
         let first = joins.iter().filter_map(|id| room.position(id)).min();
         let Some(first) = first.filter(|_| added.len() < places) else { continue };
         let after = room.id_at(last_known_at(room, first));
-        store_follower(room, &name, Follower { share: Share::OwnEvents, after })?;
+        store_follower(room, &name, Follower::new(Share::OwnEvents, after))?;
         added.push(name);
     }
     Ok(added)
@@ -81,13 +81,14 @@ pub(crate) async fn become_gateway(
     let follower = ServerName::from(name);
     let add_followers = move |room: &mut LiveRoom| {
         let followers = &roster(room)?.followers;
-        let known = followers.get(&follower).map(|it| it.after);
+        let known = followers.get(&follower).copied();
         if known.is_some() || followers.len() < MAX_FOLLOWERS {
             let is_theirs = |at: &Position| server_of(room.sender_at(*at)) == Some(&follower);
             let theirs = room.position(&join).filter(is_theirs);
             let before = theirs.map(|at| room.id_at(last_known_at(room, at).min(at)));
-            let after = known.or(before).unwrap_or(join);
-            store_follower(room, &follower, Follower { share: Share::Everything, after })?;
+            let share = Share::Everything;
+            let place = known.unwrap_or(Follower::new(share, before.unwrap_or(join)));
+            store_follower(room, &follower, Follower { share, ..place })?;
         }
         Ok(vec![follower])
     };
@@ -177,7 +178,7 @@ async fn follow_with(
     let (matrix, room) = (matrix.clone(), room.clone());
     errors::detached(async move {
         for name in room.run_admitted(Priority::Live, job).await? {
-            outbox::start_sending(&matrix, &room, &name, false);
+            outbox::start_sending(&matrix, &room, &name);
         }
         Ok(())
     })
@@ -211,9 +212,9 @@ pub(super) async fn swap(
     Ok(Json(ours))
 }
 
-/// Resumes sending to the followers of every room, and greets the gateways. Returns the others that
-/// are to hear that we are back.
-pub(super) async fn resume(matrix: &Matrix) -> BTreeSet<ServerName> {
+/// Resumes sending to the followers of every room. Returns those that are to hear that we are back, and
+/// first those whose gateway we are.
+pub(super) async fn resume(matrix: &Matrix) -> Vec<ServerName> {
     let (mut gateways, mut others) = (BTreeSet::new(), BTreeSet::new());
     // A room with followers is never idle.
     for room in matrix.rooms.all().into_iter().filter(|it| !it.is_idle()) {
@@ -228,7 +229,7 @@ pub(super) async fn resume(matrix: &Matrix) -> BTreeSet<ServerName> {
             if is_gateway || room.summary().waiting > 0 {
                 matrix.sync.room(&room).ask_for_ancestors(&name);
             }
-            outbox::start_sending(matrix, &room, &name, is_gateway);
+            outbox::start_sending(matrix, &room, &name);
             if is_gateway {
                 gateways.insert(name);
             } else if is_allowed {
@@ -236,7 +237,7 @@ pub(super) async fn resume(matrix: &Matrix) -> BTreeSet<ServerName> {
             }
         }
     }
-    &others - &gateways
+    gateways.iter().chain(others.difference(&gateways)).cloned().collect()
 }
 
 /// Wakes the senders for our own events, and adds the servers whose events followers bring.

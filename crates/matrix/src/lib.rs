@@ -52,12 +52,15 @@ use roomstate_node::witness::{Convictions, WitnessClient};
 use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
 use serde_json::{Value, json};
 
+pub use self::assuming::stranded_beside;
 pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
 pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
+pub use self::outbox::queue::{owed_to_followers, prepare_for_withdrawal, undelivered};
+pub use self::outbox::until_sent;
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
 pub use roomstate_node::join::resident::Change;

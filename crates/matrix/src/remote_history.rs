@@ -63,11 +63,23 @@ impl RemoteHistory<'_> {
     pub const MAX_ASKED: usize = 10;
 
     /// The holder's forward extremities, and whether those are all. Matrix shows them only in a
-    /// template, so this asks for that of a joined user's leave, which is never signed.
+    /// template, so this asks for that of a joined user's leave, which is never signed. Any of the `users`
+    /// may have been removed by an event that we lack.
     pub async fn forward_extremities(
         &self,
-        user: &str,
+        users: &[String],
     ) -> Result<(Vec<EventId>, bool), ClientError> {
+        let mut answer = Err(ClientError::BadRequest("none of our users is in the room".into()));
+        for user in users {
+            answer = self.parents_of_leave(user).await;
+            if !matches!(&answer, Err(ClientError::Refused(it)) if it.status == 403) {
+                break;
+            }
+        }
+        answer
+    }
+
+    async fn parents_of_leave(&self, user: &str) -> Result<(Vec<EventId>, bool), ClientError> {
         let (subject, query) = (("leave", self.room.room_id(), user), TemplateQuery::default());
         let template = ask_for_template(&self.matrix.client, self.holder, subject, &query).await?;
         let Parents { mut prev_events } = json::from_str(template.event.get())

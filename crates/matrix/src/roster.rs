@@ -28,6 +28,15 @@ pub(super) struct Follower {
     pub share: Share,
     /// The last event that was dealt with. An ID, since damage can change positions.
     pub after: EventId,
+    /// Whether a withdrawal has put that place back, to before events that were dealt with.
+    #[serde(default)]
+    pub is_rewound: bool,
+}
+
+impl Follower {
+    pub fn new(share: Share, after: EventId) -> Self {
+        Self { share, after, is_rewound: false }
+    }
 }
 
 /// One room's followers. It is read from the room's file when it is first needed.

@@ -7,6 +7,7 @@ use axum::extract::State;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
+use roomstate_node::rooms::{Sign, note_sign};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, errors};
 use roomstate_room::Inserted;
 use serde::Deserialize;
@@ -114,6 +115,13 @@ async fn take_in(
 
     let (sync, mut results, mut to_copy) = (matrix.sync.room(room), Results::new(), Vec::new());
     let mut put_off = Vec::new();
+    let is_resolved = |inserted| inserted == Some(Inserted::Resolved);
+    if !outcomes.iter().all(|it| it.as_ref().is_ok_and(|saved| is_resolved(saved.inserted))) {
+        let kept = events.iter().zip(&outcomes);
+        let kept = kept.filter(|it| !it.1.as_ref().is_err_and(|it| it.retry_after().is_none()));
+        let (sender, sign) = (origin.clone(), Sign::Pushed(kept.map(|it| it.0.id()).collect()));
+        room.run_admitted(Priority::Live, move |room| note_sign(room, &sender, sign)).await?;
+    }
     for (event, outcome) in
         events.iter().zip(outcomes.into_iter().map(|it| it.map_err(MatrixError::from)))
     {

@@ -7,7 +7,7 @@ use roomstate_protocol::join::Referral;
 
 use crate::member::Members;
 use crate::replicas::Replicas;
-use crate::rooms::{Rooms, membership_of};
+use crate::rooms::{Act, Rooms, membership_of, require_current, until_current};
 use crate::{Intake, JobError, LiveRoom, Priority, RoomHandle, Standing, blocking};
 
 /// Looks rooms up for requests, and says why one is not here. Cheap to clone.
@@ -68,13 +68,16 @@ impl Directory {
         let user = user.to_owned();
         let look = move |room: &mut LiveRoom| {
             room.require_serving()?;
+            require_current(room, Act::VouchFor(&user))?;
             let own_name = room.context.settings.name.clone();
             // A server that has left is not told who else does.
             let is_informed = room.present().check_acl(&own_name).is_ok()
                 && room.present().is_in_room(&own_name)?;
             is_informed.then(|| room.present().is_joined(&user)).transpose()
         };
-        self.rooms.get(room_id)?.run(Priority::Join, look).await.ok()?
+        let room = self.rooms.get(room_id)?;
+        until_current(&room).await;
+        room.run(Priority::Join, look).await.ok()?
     }
 
     /// Whether this server is a resident or a member of a room.

@@ -28,9 +28,15 @@ impl Backoff {
     /// Counts a failure, and returns the pause before the next try. The pause is shortened by up
     /// to a quarter at random, so that servers which failed together do not all return together.
     pub fn fail(&mut self, random: &mut impl Rng) -> Duration {
-        let grown = self.pauses.start().mul_f64(self.growth.powf(self.failures.into()).min(1e6));
+        let longest = self.longest_pause_after(self.failures);
         self.failures = self.failures.saturating_add(1);
-        grown.min(*self.pauses.end()).mul_f64(random.random_range(0.75..=1.0))
+        longest.mul_f64(random.random_range(0.75..=1.0))
+    }
+
+    /// The unshortened pause after a failure that follows so many others.
+    pub fn longest_pause_after(&self, failures: u32) -> Duration {
+        let grown = self.pauses.start().mul_f64(self.growth.powf(failures.into()).min(1e6));
+        grown.min(*self.pauses.end())
     }
 
     /// Counts a success, after which the next pause is the shortest again.

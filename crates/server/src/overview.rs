@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roomstate_api::overview::{
     Convicted, JoinOverview, KnownLoss, MembershipOverview, Overview, ReplicaOverview, RoomDetail,
-    RoomOverview,
+    RoomOverview, Undelivered,
 };
 use roomstate_event::RoomId;
 use roomstate_node::join::JoinStatus;
@@ -123,6 +123,9 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             name: roomstate_explain::room_name(&mut **room, state)?,
             heard,
             stuck: is_stuck(room)?,
+            undelivered: (roomstate_matrix::undelivered(room)?.into_iter().take(MOST_NAMED))
+                .map(|(server, owed, given_up)| Undelivered { server, owed, given_up })
+                .collect(),
             head_count,
             heads,
             missing,

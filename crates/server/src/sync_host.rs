@@ -70,12 +70,12 @@ impl Host for SyncHost {
         &self,
         room: &RoomHandle,
         name: &ServerName,
-        user: String,
+        users: Vec<String>,
     ) -> BoxFuture<'static, Result<(Vec<EventId>, bool), ClientError>> {
         let (server, room, name) = (self.server(), room.clone(), name.clone());
         async move {
             let history = RemoteHistory { matrix: &server?.matrix, room: &room, holder: &name };
-            history.forward_extremities(&user).await
+            history.forward_extremities(&users).await
         }
         .boxed()
     }

@@ -25,6 +25,27 @@ fn a_resident_offers_no_old_parents_once_its_matrix_contact_has_sent_an_event_be
 }
 
 #[test]
+fn a_resident_makes_no_event_of_any_kind_until_it_has_what_its_matrix_contact_has_sent() {
+    let (node, source) = beside_a_matrix_contact();
+    source.make(Flaw::Purged);
+    source.say_to(&node);
+    let (ada, guest) = (node.user("ada"), format!("@guest:{}", source.server.name));
+    let message = json!({"sender": ada, "type": "m.room.message", "content": {}});
+    let membership = |user: &str, membership: &str| json!({"sender": ada, "type": "m.room.member", "state_key": user, "content": {"membership": membership}});
+    for mut event in [message.clone(), membership(&ada, "leave"), membership(&guest, "invite")] {
+        for _ in ["without a transaction", "with one"] {
+            let reply = node.in_room(&source.room_id, "send", event.clone());
+            assert_eq!(reply.status, 503, "{event}");
+            assert!(reply.json["error"].as_str().unwrap().contains("assume.from"), "{event}");
+            event["txn_id"] = rand::random::<u64>().to_string().into();
+        }
+    }
+    let events = source.holder().line.events.clone();
+    node.save(&events);
+    eventually(|| node.in_room(&source.room_id, "send", message.clone()).status == 200);
+}
+
+#[test]
 fn a_restarted_resident_asks_its_matrix_contact_before_it_offers_parents() {
     let (mut node, source) = beside_a_matrix_contact();
     node.kill();

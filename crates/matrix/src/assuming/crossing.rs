@@ -4,13 +4,14 @@ use std::collections::HashSet;
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, now_ms};
-use roomstate_node::{JobError, LiveRoom, Priority};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
 use super::own_events::{known_extremities, stranded, unknown_settings};
 use super::state::{fetch_one, fetch_state};
-use crate::RemoteHistory;
+use crate::outbox::queue::first_unconfirmed;
+use crate::{Matrix, RemoteHistory};
 
 /// After so many cuts with an event at which the source has no state, its extremities are the cut.
 const MAX_CUTS: usize = 4;
@@ -70,6 +71,32 @@ pub(super) async fn cross(
     source.room.run(Priority::Bulk, assume).await?;
     source.matrix.sync.room(source.room).tell_partners();
     Ok(())
+}
+
+/// Merges a forward extremity from before a gap that a source has not shown. Synapse drops a pushed event
+/// whose parents it has purged, but fetches it as the parent of another.
+pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Result<(), JobError> {
+    let choose = |room: &mut LiveRoom| {
+        let (context, mut parents) = (room.context.clone(), Vec::new());
+        let newest = room.assumptions().last().and_then(|it| room.position(&it.0.event()));
+        let Some(crossed) = newest.filter(|_| room.require_serving().is_ok()) else {
+            return Ok(parents);
+        };
+        for source in &context.settings.assume.from {
+            if let Some(first) = first_unconfirmed(room, source)? {
+                let left = room.head_positions().filter(|it| (first..crossed).contains(it));
+                parents.extend(left.map(|it| room.id_at(it)));
+            }
+        }
+        Ok(parents)
+    };
+    if !room.summary().has_assumptions {
+        return Ok(());
+    }
+    match room.run(Priority::Bulk, choose).await? {
+        left if left.is_empty() => Ok(()),
+        left => matrix.author.merge(room, left).await,
+    }
 }
 
 /// The states that give one of our own waiting events a state, as far as the source has them.

@@ -13,13 +13,16 @@ use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, now};
 use roomstate_node::join::Stage;
 use roomstate_node::rooms::{Claim, idle, is_stuck};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_node::sync::users_to_ask_for;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::{Answer, Position};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::crossing::cross;
+use self::crossing::{cross, merge_undelivered};
+pub use self::own_events::stranded_beside;
+use super::backfill::ancestry;
 use super::gaps::fetch_missing;
 use super::{Matrix, RemoteHistory};
 
@@ -32,8 +35,8 @@ const KEY_PATIENCE_FACTOR: u32 = 3;
 /// One look at a source.
 struct Round<'a> {
     history: RemoteHistory<'a>,
-    /// A joined user of ours, without which a Matrix server tells us nothing.
-    user: Option<&'a str>,
+    /// Joined users of ours, without which a Matrix server tells us nothing.
+    users: &'a [String],
     /// The time that went into assuming.
     took: &'a mut Duration,
 }
@@ -55,15 +58,18 @@ pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
     let (mut backoff, mut summary) = (Backoff::new(&TIMERS.matrix.gap_rounds), room.watch());
     loop {
         let (waiting, mut took) = (room.summary().waiting, Duration::ZERO);
-        let (sources, user) = sources_to_ask(&matrix, &room).await.unwrap_or_default();
+        let (sources, users) = sources_to_ask(&matrix, &room).await.unwrap_or_default();
         for holder in &sources {
             let history = RemoteHistory { matrix: &matrix, room: &room, holder };
-            match (Round { history, user: user.as_deref(), took: &mut took }).run().await {
+            match (Round { history, users: &users, took: &mut took }).run().await {
                 Ok(()) => break,
                 Err(error) => {
                     tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot follow a source")
                 }
             }
+        }
+        if let Err(error) = merge_undelivered(&matrix, &room).await {
+            tracing::info!(room = room.room_id().as_str(), %error, "cannot merge what a source lacks");
         }
         let waiting = waiting.min(room.summary().waiting);
         sleep(REST_FACTOR * took).await;
@@ -76,11 +82,11 @@ pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
     }
 }
 
-/// The sources that are worth asking now, and a user to ask for. None are if the room lacks nothing.
+/// The sources that are worth asking now, and users to ask for. None are if the room lacks nothing.
 async fn sources_to_ask(
     matrix: &Matrix,
     room: &RoomHandle,
-) -> Result<(Vec<ServerName>, Option<String>), JobError> {
+) -> Result<(Vec<ServerName>, Vec<String>), JobError> {
     let join = matrix.joins.get(room.room_id()).ok().and_then(|join| join.status());
     // A verified join has a whole history behind it, which must give the state that was verified.
     if join.as_ref().is_some_and(|it| matches!(it.stage, Stage::Verified | Stage::WholeState)) {
@@ -98,12 +104,11 @@ async fn sources_to_ask(
         }
         let joining = join.filter(|_| room.require_serving().is_err() || lacks_some);
         if sources.is_empty() || room.require_serving().is_err() && joining.is_some() {
-            return Ok((sources, joining.map(|it| it.user)));
+            return Ok((sources, Vec::from_iter(joining.map(|it| it.user))));
         }
-        let state = room.present().state()?;
-        let own = room.joins_of(state, &context.settings.name).pop();
-        let user = own.and_then(|id| room.position(&id)).map(|it| room.sender_at(it).into());
-        Ok((sources, user.or(joining.map(|it| it.user))))
+        let mut users = users_to_ask_for(room)?;
+        users.extend(joining.map(|it| it.user).filter(|it| !users.contains(it)));
+        Ok((sources, users))
     };
     room.run(Priority::Bulk, look).await
 }
@@ -116,20 +121,26 @@ impl Round<'_> {
     async fn run(self) -> Result<(), ClientError> {
         let (mut asked_at, (mut tips, mut are_all)) = (now().time, self.extremities().await?);
         let mut grace = *TIMERS.matrix.gap_rounds.start();
-        if let Some(settled) = self.pull_towards(tips.clone()).await? {
+        let began = Instant::now();
+        while let Some(settled) = self.pull_towards(tips.clone(), began).await? {
             // The source has moved on during the wait.
-            (asked_at, (tips, are_all), grace) =
-                (now().time, self.extremities().await?, Duration::ZERO);
+            let earlier = tips;
+            (asked_at, (tips, are_all)) = (now().time, self.extremities().await?);
+            if began.elapsed() <= TIMERS.matrix.gap_descent && !self.is_gap_below(&earlier).await? {
+                continue;
+            }
+            grace = Duration::ZERO;
             self.pull(&self.progress(&tips).await?.0).await;
             let outcome = cross(self.history, (&tips, are_all), settled).await;
             *self.took += now().since(asked_at);
             outcome?;
+            break;
         }
         if self.skip_the_rest(tips, grace).await? && are_all {
             let RemoteHistory { matrix, room, holder } = self.history;
             let context = matrix.rooms.context();
             // A replica's extremities do not show whether it has caught up itself.
-            if self.user.is_some() && !context.settings.is_replica(holder) {
+            if !self.users.is_empty() && !context.settings.is_replica(holder) {
                 context.hearings.note(room.room_id(), holder, Reply::NothingNew, asked_at);
             }
         }
@@ -139,20 +150,24 @@ impl Round<'_> {
     async fn extremities(&self) -> Result<(Vec<EventId>, bool), ClientError> {
         let RemoteHistory { matrix, room, holder } = self.history;
         let is_replica = matrix.rooms.context().settings.is_replica(holder);
-        let Some(user) = self.user.filter(|_| !is_replica) else {
+        if is_replica || self.users.is_empty() {
             let (mut tips, are_all) = matrix.sync.extremities_of(room, holder).await?;
             let are_all = are_all && tips.len() <= RemoteHistory::MAX_ASKED;
             tips.truncate(RemoteHistory::MAX_ASKED);
             return Ok((tips, are_all));
-        };
-        self.history.forward_extremities(user).await
+        }
+        self.history.forward_extremities(self.users).await
     }
 
     /// Fetches the past of `tips` for as long as some of it comes, from the source or anybody else. If
     /// that leaves a gap, it returns where the room ended before the last wait.
-    async fn pull_towards(&self, tips: Vec<EventId>) -> Result<Option<Position>, JobError> {
+    async fn pull_towards(
+        &self,
+        tips: Vec<EventId>,
+        began: Instant,
+    ) -> Result<Option<Position>, JobError> {
         let RemoteHistory { matrix, room, .. } = self.history;
-        let (began, mut last) = (Instant::now(), self.progress(&tips).await?.0);
+        let mut last = self.progress(&tips).await?.0;
         while !last.missing.is_empty() {
             let is_put_off = self.pull(&last).await;
             let (looked, (pulled, settled)) = (Instant::now(), self.progress(&tips).await?);
@@ -167,6 +182,25 @@ impl Round<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the source answers now, and still brings nothing of the past of `tips`. That nothing came
+    /// while it was failing shows no gap.
+    async fn is_gap_below(&self, tips: &[EventId]) -> Result<bool, ClientError> {
+        let before = self.progress(tips).await?.0;
+        let asked = &before.missing[..before.missing.len().min(RemoteHistory::MAX_ASKED)];
+        let RemoteHistory { matrix, holder, .. } = self.history;
+        let events = match self.history.backfill(asked).await {
+            Err(ClientError::Refused(it)) if !matches!(it.status.as_u16(), 429 | 502..) => {
+                Vec::new()
+            }
+            Err(ClientError::BadResponse(_)) => Vec::new(),
+            page => ancestry(asked, page?),
+        };
+        let source = Source::Fetched(holder.as_str().into());
+        let _ = matrix.intake.submit(source, Priority::Live, events).await;
+        self.pull(&before).await;
+        Ok(!before.missing.is_empty() && self.progress(tips).await?.0 == before)
     }
 
     /// How long others get to bring what the source cannot. A room's first assumption costs it its

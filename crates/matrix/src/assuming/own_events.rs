@@ -2,20 +2,20 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu, ServerName, server_of};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_node::rooms::restricts;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::{Position, SERVER_ACL};
 
 use super::state::fetch_one;
 use crate::RemoteHistory;
-use crate::roster::roster;
+use crate::outbox::queue::{first_unconfirmed, was_owed_at_withdrawal};
 
 /// Restrictions that cite no earlier one of their type, so that nothing shows what they have replaced.
 const UNCHAINED: [&str; 2] = ["m.room.join_rules", SERVER_ACL];
 
 /// The newest of our own events that wait, and that are neither `known` to the source nor behind its
-/// `tips`, oldest first. A withdrawal leaves such events. They count, and are sent, only once they have
+/// `tips`, oldest first. A withdrawal leaves such events. They count only once they have
 /// a state again.
 pub(super) async fn stranded(
     source: RemoteHistory<'_>,
@@ -38,20 +38,45 @@ pub(super) async fn stranded(
         while let Some(event) = own.pop() {
             if !known.contains(&event.id()) {
                 let line = [room.waiting_ancestors(&[event.id()])?, vec![event.id()]].concat();
-                newest.push((event, line.iter().any(|id| restrictions.contains(id))));
+                let may_be_uncited = line.iter().any(|id| restrictions.contains(id))
+                    || was_owed_at_withdrawal(room, &event.id())?;
+                newest.push((event, may_be_uncited));
                 known.extend(line);
             }
         }
         Ok(newest)
     };
     let mut stranded = Vec::new();
-    for (event, restricts) in source.room.run(Priority::Bulk, look).await?.into_iter().rev() {
-        // A source may hold a ban that it has soft-failed.
-        if restricts || fetch_one(source, event.id()).await.is_none() {
+    for (event, may_be_uncited) in source.room.run(Priority::Bulk, look).await?.into_iter().rev() {
+        // A source may hold a ban that it has soft-failed, or an event that came after its `tips`.
+        if may_be_uncited || fetch_one(source, event.id()).await.is_none() {
             stranded.push(event);
         }
     }
     Ok(stranded)
+}
+
+/// The oldest of our own events that a withdrawal has left waiting and undelivered, and that a `state`
+/// before `at` would leave behind for good.
+pub fn stranded_beside(
+    room: &mut LiveRoom,
+    at: EventId,
+    state: &[EventId],
+) -> Result<Vec<EventId>, JobError> {
+    let Some(assumed) = room.event(&at)? else { return Ok(Vec::new()) };
+    let mut known = HashSet::<_>::from_iter(room.waiting_ancestors(&[at])?);
+    known.extend(state.iter().chain([&at]));
+    let mut own = Vec::new();
+    for id in Vec::from_iter(room.waiting().filter(|id| !known.contains(id))) {
+        if was_owed_at_withdrawal(room, &id)? {
+            let event = room.held(&id)?;
+            let is_ours = room.context.settings.name == event.origin();
+            own.extend((is_ours && event.depth() <= assumed.depth()).then_some(event));
+        }
+    }
+    let ids = HashSet::<_>::from_iter(own.iter().map(Pdu::id));
+    own.retain(|it| !it.prev_events().iter().all(|parent| ids.contains(parent)));
+    Ok(own.iter().map(Pdu::id).collect())
 }
 
 /// The join rules and ACLs of our forward extremities that are not `known`, and that the source never got.
@@ -72,7 +97,7 @@ pub(super) async fn unknown_settings(
     Ok(unknown)
 }
 
-/// Our forward extremities among the events before `settled`, as far as the source has been sent them,
+/// Our forward extremities among the events before `settled`, as far as the source has shown them,
 /// and none with an `unknown` setting. Those that are no extremities of the source's lie behind its own.
 pub(super) fn known_extremities(
     room: &mut LiveRoom,
@@ -80,14 +105,9 @@ pub(super) fn known_extremities(
     settled: Position,
     unknown: &[EventId],
 ) -> Result<Vec<EventId>, JobError> {
-    let sent = roster(room)?.followers.get(source).map(|it| it.after);
-    let unsent = sent.and_then(|id| room.position(&id)).map_or(settled, |last| last + 1);
-    let is_ours =
-        |&it: &Position| server_of(room.sender_at(it)) == Some(&room.context.settings.name);
-    let unsent =
-        unsent.until(settled.min(room.end())).filter(|&it| !room.is_outlier_at(it)).find(is_ours);
+    let unconfirmed = first_unconfirmed(room, source)?;
     let mut heads = Vec::new();
-    for head in room.heads_among_first(unsent.unwrap_or(settled).index()) {
+    for head in room.heads_among_first(unconfirmed.unwrap_or(settled).min(settled).index()) {
         if unknown.is_empty() || settings_after(room, head)?.iter().all(|it| !unknown.contains(it))
         {
             heads.push(head);

@@ -31,6 +31,27 @@ impl Author {
         }
     }
 
+    /// Sends a dummy event that has some of these forward extremities among its parents.
+    pub async fn merge(&self, room: &RoomHandle, mut heads: Vec<EventId>) -> Result<(), JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        until_allowed(room).await?;
+        heads.truncate(MAX_PREV_EVENTS / 2);
+        let key = self.key.clone();
+        let merge = move |room: &mut LiveRoom, signer: &mut Signer| {
+            let newest = room.head_positions().last().map(|it| room.id_at(it));
+            let mut parents = Vec::from_iter(heads.into_iter().chain(newest));
+            parents.extend(room.present().parents()?);
+            parents.truncate(MAX_PREV_EVENTS);
+            parents.sort_unstable();
+            parents.dedup();
+            room.require_merged(&parents, key.server().into())?;
+            let senders = room.present().dummy_senders()?;
+            let unsigned = room.present().draft_dummy(senders, parents)?;
+            signer.admit(room, unsigned).map(drop)
+        };
+        self.run_signing(room, (Priority::Live, true), Need::Optional, merge).await
+    }
+
     async fn merge_far_branches(&self, room: &RoomHandle) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         until_allowed(room).await?;

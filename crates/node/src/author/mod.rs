@@ -25,7 +25,9 @@ use self::signer::Signer;
 use crate::keys::Verified;
 use crate::policy_server::Need;
 use crate::replicas::Replicas;
-use crate::rooms::{Rooms, membership_of, remaining_without_us, require_no_waiting_removal};
+use crate::rooms::{
+    Act, Rooms, membership_of, remaining_without_us, require_current, until_current,
+};
 use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// Makes, signs and saves the events of this server's users. Cheap to clone.
@@ -289,6 +291,7 @@ impl Author {
         transaction: Option<Transaction>,
         memberships: &impl Memberships,
     ) -> Result<Pdu, JobError> {
+        until_current(room).await;
         let is_member_event = draft.event_type == "m.room.member";
         let priority = priority_of(&draft);
         let planner = match transaction.filter(|_| self.may_plan(&draft.event_type)) {
@@ -409,7 +412,7 @@ fn save_once(
 /// a copy of the room that nobody reads any more.
 fn unsigned_event(room: &mut LiveRoom, draft: Draft) -> Result<Pdu, JobError> {
     let event = room.present().draft(draft)?;
-    require_no_waiting_removal(room)?;
+    require_current(room, Act::Send)?;
     if event.event_type() == "m.room.member"
         && !remaining_without_us(room)?.is_empty()
         && !room.present().is_joined(event.sender())?
@@ -436,6 +439,9 @@ fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Resul
 }
 
 fn admit(room: &mut LiveRoom, event: Pdu) -> Result<Pdu, JobError> {
+    if room.position(&event.id()).is_none() {
+        require_current(room, Act::SaveOwn)?;
+    }
     Delivery::new(Source::Operator).admit(room, Verified::own(event.clone()))??;
     Ok(event)
 }
@@ -449,7 +455,7 @@ pub fn already_sent(
 ) -> Result<Option<Pdu>, JobError> {
     let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
-    require_no_waiting_removal(room)?;
+    require_current(room, Act::Send)?;
     let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let event = room.held(&id)?;

@@ -145,7 +145,11 @@ fn few_joined_servers(room: &mut LiveRoom) -> Result<Option<Vec<ServerName>>, Jo
 }
 
 /// Whoever has denied a server may set ACLs, so a user who may not cannot have banned that one.
-fn has_power(room: &mut LiveRoom, server: &str, is_denied: bool) -> Result<bool, JobError> {
+pub(super) fn has_power(
+    room: &mut LiveRoom,
+    server: &str,
+    is_denied: bool,
+) -> Result<bool, JobError> {
     let (state, create) = (room.present().state()?, room.event_at(Position::FIRST)?);
     let levels = room.present().settings("m.room.power_levels")?;
     let levels = Levels { levels: levels.last(), create: &create };

@@ -1,9 +1,9 @@
 //! Whom each room has heard. It is kept beside the rooms, so that it outlasts one being read again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use parking_lot::Mutex;
-use roomstate_event::{RoomId, ServerName};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::hearing::{Facts, Hearing, Reply};
 use roomstate_protocol::{Time, Timers};
@@ -21,6 +21,20 @@ struct Entry {
     awaits_witnesses: bool,
     /// Whether the chosen servers that speak only Matrix have had their time to answer since the start.
     has_asked_followers: bool,
+    leads: BTreeMap<ServerName, Lead>,
+}
+
+/// How another server has shown that the room has gone on beyond what this one has.
+#[derive(Clone)]
+pub(super) struct Lead {
+    /// Its events that had not resolved here.
+    pub ids: Vec<EventId>,
+    /// If it has refused all our users: the newest of their joins then.
+    pub refused_join: Option<EventId>,
+    pub since: Time,
+    pub last_shown_at: Time,
+    /// Whether the operator has accepted the loss of those events.
+    pub is_dismissed: bool,
 }
 
 impl Hearings {
@@ -79,6 +93,14 @@ impl Hearings {
 
     pub(crate) fn note_followers_asked(&self, room_id: &RoomId) {
         self.entry(room_id, |it| it.has_asked_followers = true);
+    }
+
+    pub(super) fn with_leads<T>(
+        &self,
+        room_id: &RoomId,
+        work: impl FnOnce(&mut BTreeMap<ServerName, Lead>) -> T,
+    ) -> T {
+        self.entry(room_id, |it| work(&mut it.leads))
     }
 
     fn entry<T>(&self, room_id: &RoomId, work: impl FnOnce(&mut Entry) -> T) -> T {

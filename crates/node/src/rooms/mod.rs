@@ -20,6 +20,7 @@ mod live;
 pub mod member_erasures;
 mod membership;
 mod noting_residents;
+mod outdated;
 mod own_events;
 mod own_place;
 mod preload;
@@ -77,10 +78,10 @@ pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::noting_residents::{is_resident, note_residents, renew_residents};
+pub(crate) use self::outdated::last_own_join;
+pub use self::outdated::{Act, Sign, note_sign, require_current, until_current};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
-pub(crate) use self::own_place::{
-    has_had_user, has_lost_its_place, is_out, require_no_waiting_removal,
-};
+pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_out};
 pub use self::own_place::{remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};

@@ -22,17 +22,6 @@ pub(crate) fn is_out(room: &mut LiveRoom) -> Result<bool, JobError> {
     Ok(has_lost_its_place(room)? || is_removed_behind_gap(room)?)
 }
 
-/// Refuses our users' events while their removal waits for an ancestor. Nobody else would take them.
-pub(crate) fn require_no_waiting_removal(room: &mut LiveRoom) -> Result<(), JobError> {
-    match is_removed_behind_gap(room)? {
-        true => Err(JobError::unavailable(
-            "an event that removes this server from that room waits for its ancestors: \
-             join again with `via`",
-        )),
-        false => Ok(()),
-    }
-}
-
 /// Whether this server and all its replicas have been removed from the room, and so hear nothing
 /// more of it.
 pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> {

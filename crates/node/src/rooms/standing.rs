@@ -68,7 +68,9 @@ pub struct Summary {
     pub non_joins: u64,
     /// Events that wait for ancestors.
     pub waiting: usize,
-    /// Those of them that only wait for their turn, in the room's queue.
+    /// Events that lack ancestors too, but that an assumption has left behind.
+    pub skipped: usize,
+    /// Waiting events that only wait for their turn, in the room's queue.
     pub postponed: usize,
     /// How many events have got their content after their redacted copy.
     pub made_whole: usize,

@@ -35,12 +35,16 @@ pub fn require_not_stuck(room: &mut LiveRoom) -> Result<(), JobError> {
 
 /// Rule 11: whether the next few seconds may show that the room is stuck.
 pub(super) fn may_be_stuck(room: &mut LiveRoom) -> Result<bool, JobError> {
+    Ok(is_asking(room) || lags_chosen_follower(room)?)
+}
+
+/// Whether the chosen servers that speak only Matrix may yet answer the first question since the start.
+pub(super) fn is_asking(room: &LiveRoom) -> bool {
     let has_chosen =
         !room.context.settings.witnesses.servers.is_empty() || join_contacts(room).any(|it| it.1);
-    let is_asking = has_chosen
+    has_chosen
         && room.require_serving().is_ok()
-        && !room.context.hearings.has_asked_followers(room.room_id());
-    Ok(is_asking || lags_chosen_follower(room)?)
+        && !room.context.hearings.has_asked_followers(room.room_id())
 }
 
 /// Whether a chosen server that speaks only Matrix has built on events that have not resolved here.

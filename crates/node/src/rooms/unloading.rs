@@ -84,7 +84,7 @@ where
             let may_be_idle =
                 summary.loaded && summary.standing.is_serving() && !summary.is_large();
             if may_be_idle
-                && summary.waiting == 0
+                && summary.waiting + summary.skipped == 0
                 && summary.turns_taken == 0
                 && room.unused_for() >= Some(patience)
             {

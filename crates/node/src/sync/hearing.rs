@@ -19,11 +19,13 @@ use tokio_util::task::AbortOnDropHandle;
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
 use crate::errors::MAY_HAVE_LOST;
-use crate::rooms::{Context, Lacked, MAX_NAMED, whom_to_ask};
+use crate::rooms::{Context, Lacked, MAX_NAMED, Sign, last_own_join, note_sign, whom_to_ask};
 use crate::{JobError, LiveRoom, Priority};
 
 /// How many residents, and how many followers, are drawn as worth asking.
 const DRAWN: usize = 4;
+/// For how many of our users a follower is asked, until it does not refuse.
+const USERS_TRIED: usize = 16;
 
 /// Whom to ask now.
 #[derive(Default)]
@@ -32,8 +34,10 @@ struct Questions {
     followers: Vec<ServerName>,
     /// Those of the followers that the operator chose.
     chosen: Vec<ServerName>,
-    /// A joined user of ours, without which a follower tells us nothing.
-    user: Option<String>,
+    /// Joined users of ours, without which a follower tells us nothing.
+    users: Vec<String>,
+    /// The newest join of any of our users.
+    last_join: Option<EventId>,
 }
 
 pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
@@ -45,8 +49,9 @@ pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
         questions.residents.into_iter().for_each(|name| sync.tell(Input::Ask(name)));
         asking.retain(|_, task| !task.is_finished());
         for name in questions.followers {
-            if let Some(user) = questions.user.clone().filter(|_| asking.len() < MAX_ASKED) {
-                let ask = ask_follower(syncing.clone(), sync.clone(), name.clone(), user);
+            if let Some(join) = questions.last_join.filter(|_| asking.len() < MAX_ASKED) {
+                let ours = (questions.users.clone(), join);
+                let ask = ask_follower(syncing.clone(), sync.clone(), name.clone(), ours);
                 asking.entry(name).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(ask)));
             }
         }
@@ -106,9 +111,12 @@ fn choose(
     let known = drawn.map(|name| (name.clone(), true)).chain(residents.map(|it| (it, false)));
     let names = whom_to_ask(room, &Vec::from_iter(known))?.into_iter();
     let (followers, residents) = names.partition::<Vec<_>, _>(|it| all_followers.contains(it));
-    let user = if followers.is_empty() { None } else { joined_user(room)? };
+    let (users, last_join) = match followers.is_empty() {
+        true => Default::default(),
+        false => (users_to_ask_for(room)?, last_own_join(room)?),
+    };
     let chosen = followers.iter().filter(|it| room.choice_of(it).is_chosen()).cloned().collect();
-    Ok(Questions { residents, followers, chosen, user })
+    Ok(Questions { residents, followers, chosen, users, last_join })
 }
 
 /// A follower has built on events that we cannot take, if the same ones still wait at the next look.
@@ -125,15 +133,22 @@ fn look_for_gap(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobError> 
     Ok(())
 }
 
-fn joined_user(room: &mut LiveRoom) -> Result<Option<String>, JobError> {
+/// Some of our joined users, for whom a server that speaks only Matrix may be asked what it has.
+pub fn users_to_ask_for(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
     let (context, state) = (room.context.clone(), room.present().state()?);
-    let join = room.joins_of(state, &context.settings.name).pop();
-    Ok(join.and_then(|id| room.position(&id)).map(|it| room.sender_at(it).into()))
+    let joins = room.joins_of(state, &context.settings.name);
+    let drawn = joins.choose_multiple(&mut rand::rng(), USERS_TRIED);
+    Ok(drawn.filter_map(|id| Some(room.key_at(room.position(id)?)?.1.into())).collect())
 }
 
-async fn ask_follower(syncing: Syncing, sync: Arc<RoomSync>, name: ServerName, user: String) {
+async fn ask_follower(
+    syncing: Syncing,
+    sync: Arc<RoomSync>,
+    name: ServerName,
+    (users, last_join): (Vec<String>, EventId),
+) {
     let asked_at = now().time;
-    let reply = match syncing.host().extremities_of_follower(&sync.room, &name, user).await {
+    let reply = match syncing.host().extremities_of_follower(&sync.room, &name, users).await {
         Ok((ids, are_all)) => match take_extremities(&syncing, &sync, &name, ids).await {
             Ok(true) if are_all => Reply::NothingNew,
             _ => Reply::Inconclusive,
@@ -142,6 +157,10 @@ async fn ask_follower(syncing: Syncing, sync: Arc<RoomSync>, name: ServerName, u
         Err(_) => Reply::Silence,
     };
     syncing.context().hearings.note(sync.room.room_id(), &name, reply, asked_at);
+    if reply == Reply::Refused {
+        let note = move |room: &mut LiveRoom| note_sign(room, &name, Sign::Refusal { last_join });
+        let _ = sync.room.run_admitted(Priority::Live, note).await;
+    }
 }
 
 /// Fetches those of a follower's forward extremities that the room lacks, and says whether it has all now.
@@ -159,6 +178,8 @@ async fn take_extremities(
             Ok(ids)
         })
     };
+    let (server, sign) = (name.clone(), Sign::Extremities(ids.clone()));
+    sync.room.run_admitted(Priority::Live, move |room| note_sign(room, &server, sign)).await?;
     let mut lacking = keep_lacking(ids).await?;
     if !lacking.is_empty() {
         syncing.host().fetch_and_save_from_matrix(&sync.room, name, lacking.clone()).await;

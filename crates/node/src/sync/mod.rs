@@ -44,6 +44,7 @@ use roomstate_protocol::sync::{Meshes, Readers};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::agreement::{Agreement, ServerAgreement};
+pub use self::hearing::users_to_ask_for;
 
 pub use self::gossip::read_message;
 pub use self::gossip::resolved;
@@ -124,7 +125,7 @@ pub trait Host: Send + Sync + 'static {
         &self,
         room: &RoomHandle,
         name: &ServerName,
-        user: String,
+        users: Vec<String>,
     ) -> BoxFuture<'static, Result<(Vec<EventId>, bool), ClientError>>;
 
     /// Swaps lists of those with a resident, if its digest differs from ours.

@@ -26,6 +26,7 @@ use super::{Syncing, TIMERS, hearing, log, missing, offer, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{MAX_NAMED, add_join_contact, is_resident, role_as_source};
+use crate::rooms::{Sign, note_sign};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -63,7 +64,11 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         _ => None,
     };
     if let Some(ids) = gap.filter(|it| had_gap || !it.is_empty()) {
-        let note = move |room: &mut LiveRoom| room.note_gap(&name, ids);
+        let is_unusable = matches!(report.outcome, Outcome::Unhelpful);
+        let sign = Sign::Extremities(if is_unusable { ids.clone() } else { Vec::new() });
+        let note = move |room: &mut LiveRoom| {
+            note_sign(room, &name, sign).and_then(|()| room.note_gap(&name, ids))
+        };
         let _ = sync.room.run_admitted(Priority::Live, note).await;
     }
     // How a server that speaks only Matrix, or its proxy, refuses our endpoints means nothing.

@@ -10,6 +10,11 @@ timers! {
 
     /// A transaction that has failed is sent again after these pauses, which grow gently.
     outbox_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
+    /// A follower is asked for the last event of a transaction after these pauses. It is taken to have
+    /// dropped what it lacks once it has stored nothing more for the longest.
+    outbox_check: RangeInclusive<Duration> = millis(100)..=secs(2),
+    /// An event that a follower does not show is sent again after these pauses, which grow gently.
+    outbox_repeat: RangeInclusive<Duration> = secs(1)..=secs(600),
     /// An event that a room could not take from a transaction is asked for after these pauses.
     refetch_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
     /// Such events are given up once their sender has not got into the room for this long.
@@ -53,7 +58,7 @@ timers! {
     outbox_idle: Duration = secs(30),
     /// A transaction that is not answered in this time is sent again.
     matrix_transaction: Duration = secs(60),
-    /// For so long, a follower that has answered for no event yet is taken to be still joining.
+    /// For so long, a follower whose answer names no event is taken to be still joining.
     follower_joining: Duration = secs(120),
     /// The pauses of a plain join between rounds of asking every known server for what is missing.
     plain_join_rounds: RangeInclusive<Duration> = millis(500)..=secs(60),

@@ -123,16 +123,16 @@ impl<L: Log> Room<L> {
             .collect()
     }
 
-    /// Whether an event is a redaction that was ignored, and no whole copy of its target shows that.
-    pub fn is_ignored_unseen(&mut self, event: &Pdu) -> Result<bool, RoomError> {
+    /// How far a redaction was judged to reach, unless its erased target shows that in an export.
+    pub fn reach_to_export(&mut self, event: &Pdu) -> Result<Option<Reach>, RoomError> {
         let (Some(target), Some(position)) = (event.redacts(), self.position(&event.id())) else {
-            return Ok(false);
+            return Ok(None);
         };
         Ok(match self.position(&target) {
-            _ if self.verdict_at(position).is_err() => false,
-            Some(it) if !self.lacks_content_at(it) || self.is_redacted_at(it) => false,
-            Some(_) => self.reach_at(position)?.is_some(),
-            None => self.reach_at(position)? == Some(Reach::Nobody),
+            _ if self.verdict_at(position).is_err() => None,
+            Some(it) if self.is_redacted_at(it) => None,
+            Some(_) => self.reach_at(position)?.and(Some(Reach::Nobody)),
+            None => self.reach_at(position)?,
         })
     }
 

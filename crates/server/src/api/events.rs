@@ -11,13 +11,13 @@ use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Hash, Position};
-use roomstate_store::import::mark_ignored;
+use roomstate_store::import::mark_reach;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::lines::Lines;
 use super::partial::Partial;
-use super::place::{Place, WAITING_HEADER, waiting_in};
+use super::place::{Place, WAITING_HEADER};
 use super::unresolvable::{NotYetResolvable, minding_parked};
 use crate::Server;
 
@@ -162,7 +162,8 @@ pub(super) async fn export(
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
-    let waiting = waiting_in(&server, &room);
+    let unresolved = || server.intake().parked.of_room(&room_id).len() + room.summary().waiting;
+    let waiting = unresolved();
     let extent = |room: &mut LiveRoom| {
         let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
         // Whoever reads the export has none of our assumptions.
@@ -171,7 +172,7 @@ pub(super) async fn export(
     };
     let (length, assumed, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
     // Events may have begun or ceased to wait while that job was in the queue.
-    let waiting = [(WAITING_HEADER, assumed + waiting.max(waiting_in(&server, &room)))];
+    let waiting = [(WAITING_HEADER, assumed + waiting.max(unresolved()))];
     partial.require(is_whole)?;
     // Whoever counts lines has no use for a token, which takes a pass over all IDs.
     let next = match from {
@@ -197,15 +198,15 @@ pub(super) async fn export(
                     let event = room.event_at(Position::new(next))?;
                     bytes += event.size_bytes();
                     if !room.is_unverified_at(Position::new(next))? {
-                        events.push((room.is_ignored_unseen(&event)?, event));
+                        events.push((room.reach_to_export(&event)?, event));
                     }
                     next += 1;
                 }
                 Ok((events, next))
             });
-            let line = |(is_ignored, event): &(bool, Pdu)| {
+            let line = |(reach, event): &(Option<_>, Pdu)| {
                 let json = room.keys().json_with_mark(event);
-                (if *is_ignored { mark_ignored(&json) } else { json }) + "\n"
+                reach.map(|it| mark_reach(&json, it)).unwrap_or(json) + "\n"
             };
             let (events, next) = job.await?;
             let chunk = String::from_iter(events.iter().map(line));

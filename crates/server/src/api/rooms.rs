@@ -54,7 +54,7 @@ struct RoomSummary {
     caught_up: bool,
     /// Events that have a state.
     resolved: usize,
-    /// Events that wait for ancestors.
+    /// Events that wait for ancestors, with those that an assumption has left behind.
     waiting: usize,
     /// Saved events that cannot enter the room yet, for want of a key.
     parked: usize,
@@ -167,7 +167,21 @@ pub(super) async fn list(
     let describe = async |room: &RoomHandle| {
         let parked = parked.get(room.room_id()).copied().unwrap_or(0);
         let caught_up = parked == 0 && is_caught_up(&server, room).await;
-        let roomstate_node::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
+        let roomstate_node::Summary {
+            loaded,
+            standing,
+            resolved,
+            waiting,
+            skipped,
+            has_assumptions,
+            ..
+        } = room.summary();
+        // The script that moves a server's rooms goes by these counts.
+        let waiting = waiting + skipped;
+        let parked = match has_assumptions {
+            true => server.intake().parked.of_room(room.room_id()).len(),
+            false => parked,
+        };
         let (room_id, room_version) = (room.room_id().into(), room.version());
         let create_event_id = room.create().id();
         RoomSummary {

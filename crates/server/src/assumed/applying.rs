@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use roomstate_event::EventId;
+use roomstate_matrix::prepare_for_withdrawal;
 use roomstate_node::rooms::idle;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Subject, Unchecked};
@@ -67,6 +68,7 @@ fn apply(Kept(kept): &Kept, room: &mut LiveRoom) -> Result<Option<Vec<Listed>>, 
             && kept.get(subject).is_none_or(|it| it.1 != *origin)
     };
     if room.wants_reload() || room.assumptions().iter().any(is_outdated) {
+        prepare_for_withdrawal(room)?;
         return room.withdraw_assumptions().map(|()| None);
     }
     let (mut copies, mut by_depth) = (Unchecked::new(), Vec::new());

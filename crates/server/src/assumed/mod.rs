@@ -7,7 +7,7 @@ mod kept;
 
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::MatrixError;
-use roomstate_matrix::Matrix;
+use roomstate_matrix::{Matrix, prepare_for_withdrawal, stranded_beside};
 use roomstate_node::rooms::Rooms;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::Subject;
@@ -53,7 +53,16 @@ pub(crate) async fn assume(
         }
     };
     tracing::warn!(room = room.room_id().as_str(), from = from.as_deref(), "assuming {subject}");
-    room.run(Priority::Bulk, move |room| kept::keep(room, assumption, from)).await?;
+    let keep = move |room: &mut LiveRoom| {
+        if let Claim::State { at, state } = &assumption {
+            // With the same state, their merge can change nothing but what they have set themselves.
+            for at in stranded_beside(room, *at, state)? {
+                kept::keep(room, Claim::State { at, state: state.clone() }, None)?;
+            }
+        }
+        kept::keep(room, assumption, from)
+    };
+    room.run(Priority::Bulk, keep).await?;
     room.spawn(keep_applying(room.unheld()));
     let listed = list(room).await?.into_iter().find(|it| it.subject == subject);
     listed.ok_or_else(|| not_assumed(subject))
@@ -103,7 +112,7 @@ pub(crate) async fn withdraw(room: &RoomHandle, subject: Subject) -> Result<(), 
         // An assumed copy may have become an outlier.
         let is_outlier = matches!(subject, Subject::Copy(id) if room.is_outlier(&id));
         match is_outlier || room.assumptions().iter().any(|it| it.0 == subject) {
-            true => room.withdraw_assumptions(),
+            true => prepare_for_withdrawal(room).and_then(|()| room.withdraw_assumptions()),
             false => Ok(()),
         }
     };

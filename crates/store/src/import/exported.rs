@@ -1,9 +1,7 @@
 //! Events as exporters write them, with fields that their servers never signed.
 
 use roomstate_event::{EventError, EventId, Pdu, RoomVersion, json};
-
-/// The key in `unsigned` of a redaction that the exporting server has ignored.
-const IGNORED: &str = "org.roomstate.ignored";
+use roomstate_room::Reach;
 
 /// The fields of every PDU, and those that [`Pdu::parse`] drops by itself.
 const USUAL: [&str; 13] = [
@@ -49,17 +47,28 @@ pub fn parse_exported(line: &[u8], version: RoomVersion) -> Result<Pdu, EventErr
     Ok(if is_named { shortened } else { as_it_is })
 }
 
-/// Marks a redaction's canonical JSON as ignored. Without that, a target that lacks its content
-/// would pass for erased.
-pub fn mark_ignored(redaction: &str) -> String {
-    let unsigned = json::get(redaction, "unsigned").unwrap_or("{}");
-    json::with_member(redaction, "unsigned", &json::with_member(unsigned, IGNORED, "true"))
+/// Writes into a redaction's canonical JSON how far it was judged to reach. Without that it would be judged
+/// again by a later state, and a target that lacks its content would pass for erased.
+pub fn mark_reach(redaction: &str, reach: Reach) -> String {
+    let (unsigned, (key, value)) =
+        (json::get(redaction, "unsigned").unwrap_or("{}"), mark_of(reach));
+    json::with_member(redaction, "unsigned", &json::with_member(unsigned, key, value))
 }
 
-pub(super) fn is_marked_ignored(line: &[u8]) -> bool {
-    json::canonical_with_any_numbers(line).is_ok_and(|event| {
-        json::get(&event, "unsigned").and_then(|it| json::get(it, IGNORED)) == Some("true")
-    })
+pub(super) fn marked_reach(line: &[u8]) -> Option<Reach> {
+    let event = json::canonical_with_any_numbers(line).ok()?;
+    let unsigned = json::get(&event, "unsigned")?;
+    let is_marked = |(key, value)| json::get(unsigned, key) == Some(value);
+    [Reach::Nobody, Reach::OwnServer, Reach::Anybody].into_iter().find(|it| is_marked(mark_of(*it)))
+}
+
+/// The key in `unsigned`, and its value.
+fn mark_of(reach: Reach) -> (&'static str, &'static str) {
+    match reach {
+        Reach::Nobody => ("org.roomstate.ignored", "true"),
+        Reach::OwnServer => ("org.roomstate.reach", r#""own_server""#),
+        Reach::Anybody => ("org.roomstate.reach", r#""anybody""#),
+    }
 }
 
 /// Reads an event without whichever fields keep its content hash from matching.

@@ -29,7 +29,7 @@ use roomstate_room::{Answer, HistoryError, Log, Reach, Room, RoomError, begins_r
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-pub use exported::{mark_ignored, parse_exported};
+pub use exported::{mark_reach, parse_exported};
 pub use lines::EventsFile;
 use survey::{Create, Subject, unsupported_version};
 
@@ -102,6 +102,22 @@ pub struct Imported<L> {
     pub unreadable: usize,
     /// The events that are in the file but not in the room.
     left_out: HashMap<EventId, Arc<Lack>>,
+}
+
+/// No signature covers a mark, so none may erase an event of the file.
+fn judge_as_marked<L: Log>(
+    room: &mut Room<L>,
+    reaches: &HashMap<EventId, Reach>,
+) -> Result<(), RoomError> {
+    for position in Vec::from_iter(room.unjudged_redactions()) {
+        if let Some(&reach) = reaches.get(&room.id_at(position))
+            && (reach == Reach::Nobody
+                || !room.target_at(position)?.is_some_and(|it| room.holds(&it)))
+        {
+            room.judge(position, reach)?;
+        }
+    }
+    Ok(())
 }
 
 /// What keeps an event that is in the file out of the room.
@@ -193,12 +209,13 @@ impl<'a> Import<'a> {
         let check = |line: &[u8]| {
             let checked = subject.check_line(line, self);
             let redaction = checked.as_ref().ok().filter(|(it, _)| it.redacts().is_some());
-            let marked = redaction.filter(|_| exported::is_marked_ignored(line));
-            (checked.is_err() && is_damaged(line), marked.map(|(it, _)| it.id()), checked)
+            let marked =
+                redaction.and_then(|(it, _)| Some((it.id(), exported::marked_reach(line)?)));
+            (checked.is_err() && is_damaged(line), marked, checked)
         };
-        let mut ignored = HashSet::new();
+        let mut reaches = HashMap::new();
         file.for_each_line(self.threads, check, |place, (is_damaged, marked, checked)| {
-            ignored.extend(marked);
+            reaches.extend(marked);
             unreadable += usize::from(is_damaged);
             observer.progress(Stage::Resolving, place.bytes_read);
             let checked = checked.map(|(pdu, flaw)| {
@@ -226,8 +243,7 @@ impl<'a> Import<'a> {
         })?;
 
         if let Some(room) = &mut room {
-            let marked = room.unjudged_redactions().filter(|&it| ignored.contains(&room.id_at(it)));
-            Vec::from_iter(marked).into_iter().try_for_each(|it| room.judge(it, Reach::Nobody))?;
+            judge_as_marked(room, &reaches)?;
         }
         let mut left_out = left_out.events;
         match &room {

@@ -167,6 +167,7 @@ impl RoomHandle {
         documents.into_iter().for_each(|it| keys.load_later(it));
         let inbox = Mutex::new(Inbox { queue: Queue::new(&Timers::DEFAULT), has_worker: false });
         let summary = Summary {
+            skipped: 0,
             has_assumptions: false,
             may_have_policy: false,
             loaded: false,

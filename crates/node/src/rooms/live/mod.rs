@@ -313,6 +313,7 @@ impl LiveRoom {
             resolved,
             non_joins: resolved as u64 - self.state_events() + self.present.changes(),
             waiting,
+            skipped: self.skipped().len(),
             postponed: self.postponed().len(),
             made_whole: self.made_whole(0).len(),
             has_assumptions: self.has_assumed_events(),

@@ -91,7 +91,13 @@ impl Untaken {
         self.dismissed.0.contains(server)
     }
 
+    /// The same for an event that waits.
+    pub fn is_event_dismissed(&self, id: &EventId) -> bool {
+        self.dismissed.1.contains(id)
+    }
+
     fn dismiss(&mut self, room: &mut Room<Database>) -> io::Result<()> {
+        self.dismissed.1.extend(room.waiting());
         for server in std::mem::take(&mut self.gaps).into_keys() {
             room.log_mut().delete(GAPS_TABLE, server.as_bytes())?;
             self.dismissed.0.insert(server);
@@ -209,6 +215,9 @@ impl LiveRoom {
     pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
         dismiss_waiting_removals(self)?;
         self.set_awaits_witnesses(false);
+        self.context.hearings.with_leads(self.room.room_id(), |leads| {
+            leads.values_mut().for_each(|it| it.is_dismissed = true);
+        });
         Ok(self.untaken.dismiss(&mut self.room)?)
     }
 }

@@ -32,6 +32,9 @@ pub(super) struct Withdrawn {
     /// The servers that were in the room or invited, if the join rule was assumed.
     #[serde(default)]
     admitted: BTreeSet<String>,
+    /// The forward extremities then.
+    #[serde(default)]
+    heads: Vec<EventId>,
     /// Until the room has been read again, the assumed events still have their verdicts.
     #[serde(skip)]
     awaits_reload: bool,
@@ -61,7 +64,9 @@ impl Present<'_> {
             };
             by_server.extend((!removals.is_empty()).then_some((server, removals)));
         }
+        let heads = [self.withdrawn_heads(), self.room.heads()].concat();
         self.memory.withdrawn = Withdrawn {
+            heads,
             withdrawn_at_ms: now_ms(),
             by_server,
             settings,
@@ -69,6 +74,12 @@ impl Present<'_> {
             awaits_reload: true,
         };
         write(self.room, TABLE, KEY, &self.memory.withdrawn)
+    }
+
+    /// The former forward extremities that have waited since a withdrawal.
+    pub(in crate::rooms) fn withdrawn_heads(&self) -> Vec<EventId> {
+        let heads = self.memory.withdrawn.heads.iter().copied();
+        heads.filter(|id| self.room.is_waiting(id) && !self.room.skipped().contains(id)).collect()
     }
 
     /// Whether a withdrawn removal of a server still holds.

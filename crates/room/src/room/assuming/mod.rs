@@ -43,9 +43,14 @@ impl<L: Log> Room<L> {
         self.dag.history.first_assumed().is_some()
     }
 
+    /// The position of the first such event. No withdrawal moves those before it.
+    pub fn first_assumed(&self) -> Option<Position> {
+        self.dag.history.first_assumed().map(Position::of)
+    }
+
     /// How many events rest on an assumption. It looks at every event since the first of them.
     pub fn assumed_len(&self) -> usize {
-        let first = self.dag.history.first_assumed().map_or(self.end(), Position::of);
+        let first = self.first_assumed().unwrap_or(self.end());
         first.until(self.end()).filter(|&it| self.is_assumed_at(it)).count()
     }
 

@@ -1,0 +1,354 @@
+//! A follower's queue in the room's file: its place in the log, and what it is owed from before that.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use roomstate_event::json::Raw;
+use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_federation::now;
+use roomstate_node::{JobError, LiveRoom};
+use roomstate_protocol::Time;
+use roomstate_room::Position;
+use serde::{Deserialize, Serialize};
+
+use super::owed::{Change, Finding, Mention, Owed};
+use crate::roster::{Follower, Share, roster, store_follower};
+
+/// By follower and event.
+const TABLE: &str = "owed";
+/// The events that a withdrawal has moved in the log after all followers had passed them.
+const PASSED_TABLE: &str = "passed before a withdrawal";
+/// Its value for one that some follower had not shown by then.
+const WAS_OWED: &[u8] = b"owed";
+/// Positions that one job looks through. Only the events that are due are read.
+const MAX_SCANNED: usize = 4096;
+
+/// One room's lists. They are read from its file when they are first needed.
+#[derive(Default)]
+struct Lists {
+    by_follower: HashMap<ServerName, Owed>,
+    last_number: u64,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Row {
+    /// Orders the rows.
+    number: u64,
+    is_given_up: bool,
+}
+
+/// What a follower has answered since the last look at its queue.
+#[derive(Clone, Default)]
+pub(super) struct News {
+    pub sent: Vec<(EventId, Mention)>,
+    pub findings: Vec<(EventId, Finding)>,
+}
+
+/// What there is to do for a follower.
+pub(super) struct Work {
+    pub to_send: Vec<(EventId, Raw)>,
+    pub to_check: Vec<(EventId, Mention)>,
+    pub repeat_at: Option<Time>,
+    /// Whether another look would read more of the log.
+    pub may_read_on: bool,
+    /// Whether nothing is owed, and the whole log has been read.
+    pub is_done: bool,
+    pub share: Share,
+}
+
+/// Stores the news, and looks at what comes next.
+pub(super) fn work_for(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    mut follower: Follower,
+    news: &News,
+) -> Result<Work, JobError> {
+    with_lists(room, |lists, room| {
+        lists.of(name).note_sent(&news.sent);
+        lists.note_checked(room, name, &news.findings)?;
+        let (mut to_send, mut withheld) = (Vec::new(), Vec::new());
+        let wanted = lists.of(name).wanted();
+        let is_at_end = lists.read_log(room, name, &mut follower, wanted)?;
+        let is_allowed = room.present().check_acl(name).is_ok();
+        for id in lists.of(name).due(now().time) {
+            match if is_allowed { room.present().event_for(name, &id)? } else { None } {
+                Some(event) => to_send.push((id, Raw::from(&event))),
+                None => withheld.push((id, Finding::NotShown)),
+            }
+        }
+        // A merge or a new assumption may give the follower its right to read them back.
+        let tried = Vec::from_iter(withheld.iter().map(|it| (it.0, Mention::Unnamed)));
+        lists.of(name).note_sent(&tried);
+        lists.note_checked(room, name, &withheld)?;
+        let owed = lists.of(name);
+        Ok(Work {
+            to_send,
+            to_check: owed.unchecked(),
+            repeat_at: owed.next_repeat(),
+            may_read_on: !is_at_end && owed.wanted() > 0 || !withheld.is_empty(),
+            is_done: is_at_end && owed.open().len() == 0,
+            share: follower.share,
+        })
+    })
+}
+
+/// Drops the list of a server that is no follower any more.
+pub(super) fn forget(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobError> {
+    with_lists(room, |lists, room| {
+        let owed = lists.by_follower.remove(name).unwrap_or_default();
+        let mut ids = owed.open().chain(owed.given_up());
+        Ok(ids.try_for_each(|id| room.log_mut().delete(TABLE, &key_of(name, id)))?)
+    })
+}
+
+/// The followers that have not shown some events: how many are still being sent, and how many no longer.
+pub fn undelivered(room: &mut LiveRoom) -> Result<Vec<(ServerName, usize, usize)>, JobError> {
+    with_lists(room, |lists, _| {
+        let all = lists.by_follower.iter();
+        let all = all.map(|(name, it)| (name.clone(), it.open().len(), it.given_up().len()));
+        let mut all = Vec::from_iter(all.filter(|it| it.1 + it.2 > 0));
+        all.sort_unstable();
+        Ok(all)
+    })
+}
+
+/// The events that some follower has yet to be sent, or to show.
+pub fn owed_to_followers(room: &mut LiveRoom) -> Result<BTreeSet<EventId>, JobError> {
+    let names = Vec::from_iter(roster(room)?.followers.keys().cloned());
+    let lists: Result<Vec<_>, _> = names.iter().map(|name| owed_to(room, name)).collect();
+    Ok(lists?.into_iter().flatten().collect())
+}
+
+/// The same for one follower, in order.
+pub(super) fn owed_to(room: &mut LiveRoom, name: &ServerName) -> Result<Vec<EventId>, JobError> {
+    let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(Vec::new()) };
+    let mut ids = with_lists(room, |lists, _| Ok(Vec::from_iter(lists.of(name).open())))?;
+    ids.extend(unread(room, name, follower)?.into_iter().map(|it| room.id_at(it)));
+    Ok(ids)
+}
+
+/// The first event that is due to a follower and that it may lack. It has shown neither that one, nor one
+/// on each path from there to our forward extremities.
+pub(crate) fn first_unconfirmed(
+    room: &mut LiveRoom,
+    name: &ServerName,
+) -> Result<Option<Position>, JobError> {
+    let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(None) };
+    let mut unconfirmed = with_lists(room, |lists, room| {
+        let owed = lists.of(name);
+        let ids = owed.open().chain(owed.given_up());
+        Ok(HashSet::<_>::from_iter(ids.filter_map(|id| room.position(&id))))
+    })?;
+    unconfirmed.extend(unread(room, name, follower)?);
+    let Some(oldest) = unconfirmed.iter().copied().min() else { return Ok(None) };
+    let (mut pending, mut seen) = (Vec::from_iter(room.head_positions()), HashSet::new());
+    while let Some(position) = pending.pop() {
+        let is_there = !unconfirmed.contains(&position)
+            && (server_of(room.sender_at(position)) == Some(name)
+                || is_due(room, name, follower, position)?);
+        if position >= oldest && !is_there && seen.insert(position) {
+            pending.extend(room.prev_events_at(position));
+        }
+    }
+    Ok(seen.intersection(&unconfirmed).copied().min())
+}
+
+/// Makes each queue independent of the order of the events that a withdrawal is about to move.
+pub fn prepare_for_withdrawal(room: &mut LiveRoom) -> Result<(), JobError> {
+    let (Some(first), followers) = (room.first_assumed(), roster(room)?.followers.clone()) else {
+        return Ok(());
+    };
+    with_lists(room, |lists, room| {
+        let mut oldest_unread = room.end();
+        for (name, mut follower) in followers.clone() {
+            if follower.is_rewound || first_unread(room, follower) > first {
+                while !lists.read_log(room, &name, &mut follower, usize::MAX)? {}
+                let after = room.id_at(first.back(1));
+                store_follower(room, &name, Follower { after, is_rewound: true, ..follower })?;
+            } else {
+                oldest_unread = first;
+            }
+        }
+        let owed = lists.by_follower.values().flat_map(|it| it.open().chain(it.given_up()));
+        let owed = HashSet::<_>::from_iter(owed);
+        for position in first.until(room.end()).filter(|_| !followers.is_empty()) {
+            let id = room.id_at(position);
+            let is_owed = owed.contains(&id) || position >= oldest_unread;
+            if !room.is_outlier_at(position) && room.verdict_at(position).is_ok() {
+                let value = if is_owed { WAS_OWED } else { b"" };
+                room.log_mut().put(PASSED_TABLE, id.as_bytes(), value)?;
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Whether some follower had not shown an event when a withdrawal took its state.
+pub(crate) fn was_owed_at_withdrawal(room: &mut LiveRoom, id: &EventId) -> Result<bool, JobError> {
+    Ok(room.log_mut().get(PASSED_TABLE, id.as_bytes())?.as_deref() == Some(WAS_OWED))
+}
+
+fn with_lists<T>(
+    room: &mut LiveRoom,
+    work: impl FnOnce(&mut Lists, &mut LiveRoom) -> Result<T, JobError>,
+) -> Result<T, JobError> {
+    room.with_slot(|slot: &mut Option<Lists>, room| {
+        let lists = slot.take().map_or_else(|| Lists::read(room), Ok)?;
+        work(slot.insert(lists), room)
+    })
+}
+
+impl Lists {
+    fn read(room: &mut LiveRoom) -> Result<Self, JobError> {
+        let (mut lists, mut rows) = (Self::default(), Vec::new());
+        room.log_mut().each(TABLE, |key, json| {
+            if let (Some((name, id)), Ok(row)) =
+                (key.split_last_chunk(), serde_json::from_slice::<Row>(json))
+            {
+                let name = ServerName::from(&*String::from_utf8_lossy(name));
+                rows.push((row, name, EventId::from_bytes(*id)));
+            }
+        })?;
+        rows.sort_unstable_by_key(|it| it.0.number);
+        for (row, name, id) in rows {
+            lists.of(&name).add(id, row.is_given_up);
+            lists.last_number = row.number;
+        }
+        Ok(lists)
+    }
+
+    fn of(&mut self, name: &ServerName) -> &mut Owed {
+        self.by_follower.entry(name.clone()).or_default()
+    }
+
+    fn store(
+        &mut self,
+        room: &mut LiveRoom,
+        key: &[u8],
+        is_given_up: bool,
+    ) -> Result<(), JobError> {
+        self.last_number += 1;
+        let row = serde_json::to_vec(&Row { number: self.last_number, is_given_up });
+        Ok(room.log_mut().put(TABLE, key, &row.map_err(JobError::internal)?)?)
+    }
+
+    fn note_checked(
+        &mut self,
+        room: &mut LiveRoom,
+        name: &ServerName,
+        findings: &[(EventId, Finding)],
+    ) -> Result<(), JobError> {
+        if findings.is_empty() {
+            return Ok(());
+        }
+        for change in self.of(name).note_checked(findings, now().time) {
+            match change {
+                Change::Removed(id) => room.log_mut().delete(TABLE, &key_of(name, id))?,
+                Change::GivenUp(id) => {
+                    tracing::warn!(
+                        room = room.room_id().as_str(),
+                        server = name.as_str(),
+                        "giving up sending {id}, which that server does not store"
+                    );
+                    self.store(room, &key_of(name, id), true)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a follower's place on, past so many events that are due to it at most. Says whether that is
+    /// the log's end.
+    fn read_log(
+        &mut self,
+        room: &mut LiveRoom,
+        name: &ServerName,
+        follower: &mut Follower,
+        wanted: usize,
+    ) -> Result<bool, JobError> {
+        let start = first_unread(room, *follower);
+        if start == room.end() || wanted == 0 {
+            return Ok(start == room.end());
+        }
+        let mut added = 0;
+        for position in start.until(room.end()).take(MAX_SCANNED) {
+            let id = room.id_at(position);
+            follower.after = id;
+            if is_to_be_sent(room, name, *follower, position)?
+                && let key = key_of(name, id)
+                && room.log_mut().get(TABLE, &key)?.is_none()
+            {
+                self.store(room, &key, false)?;
+                self.of(name).add(id, false);
+                added += 1;
+            }
+            if added == wanted {
+                break;
+            }
+        }
+        match added {
+            // It is not worth a write: a restart only looks through these events again.
+            0 => drop(roster(room)?.followers.insert(name.clone(), *follower)),
+            _ => store_follower(room, name, *follower)?,
+        }
+        Ok(first_unread(room, *follower) == room.end())
+    }
+}
+
+fn key_of(name: &ServerName, id: EventId) -> Vec<u8> {
+    [name.as_bytes(), id.as_bytes()].concat()
+}
+
+/// Only damage takes the event at a follower's place. It then gets the newest events again.
+fn first_unread(room: &LiveRoom, follower: Follower) -> Position {
+    room.position(&follower.after).map_or(room.end().back(MAX_SCANNED), |at| at + 1)
+}
+
+/// Whether it is up to us to send this event to a follower that may read it.
+fn is_due(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    follower: Follower,
+    position: Position,
+) -> Result<bool, JobError> {
+    let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
+    let (is_ours, roster) = (origin == room.context.settings.name, roster(room)?);
+    let is_shared = is_ours
+        || roster.taken.contains_key(&position) && origin != *name
+        || follower.share == Share::Everything && !roster.followers.contains_key(origin.as_str());
+    Ok(is_shared
+        && room.verdict_at(position).is_ok()
+        && !room.is_outlier_at(position)
+        && !room.is_unverified_at(position)?)
+}
+
+/// Whether an event after a follower's place is to go onto its list.
+fn is_to_be_sent(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    follower: Follower,
+    position: Position,
+) -> Result<bool, JobError> {
+    let id = room.id_at(position);
+    if !is_due(room, name, follower, position)?
+        || follower.is_rewound && room.log_mut().get(PASSED_TABLE, id.as_bytes())?.is_some()
+        || room.present().check_acl(name).is_err()
+    {
+        return Ok(false);
+    }
+    let states = [room.present().state()?, room.state_before(&id)?];
+    Ok(states.into_iter().any(|state| room.has_joined_member(state, name))
+        && room.present().may_read(name, &id)?)
+}
+
+/// All such events.
+fn unread(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    follower: Follower,
+) -> Result<Vec<Position>, JobError> {
+    let mut positions = Vec::new();
+    for position in first_unread(room, follower).until(room.end()) {
+        positions.extend(is_to_be_sent(room, name, follower, position)?.then_some(position));
+    }
+    Ok(positions)
+}

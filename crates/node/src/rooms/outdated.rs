@@ -1,0 +1,300 @@
+//! What a server may not do while it knows that its present is old. These are rules 12 to 14 of
+//! `docs/protocol/caught-up.md`.
+//!
+//! An event on old parents makes every other server merge, which can lift a ban that has come since.
+
+use std::collections::BTreeSet;
+
+use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_federation::now;
+use roomstate_protocol::{Time, Timers};
+use tokio::time::{Instant, sleep};
+
+use super::claim::has_power;
+use super::hearings::Lead;
+use super::live::door::{is_in_room, is_removed_behind_gap};
+use super::live::untaken::MAX_NAMED;
+use super::stuck::{is_asking, is_stuck};
+use super::{LiveRoom, Priority, RoomHandle};
+use crate::JobError;
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// How often a waiting request looks at its room, at most.
+const MAX_LOOKS: u32 = 100;
+/// Of how many servers that the operator has not chosen a lead is kept.
+const MAX_LEADS: usize = 64;
+/// Beyond so many waiting events, any of them may be the one that matters.
+const MAX_READ: usize = 4096;
+
+/// Something that rests on the room's present.
+#[derive(Clone, Copy, Debug)]
+pub enum Act<'a> {
+    /// Making an event for one of our users, or saying that none is needed.
+    Send,
+    /// Saving any event that this server has signed, be it a dummy event or one that the operator forces.
+    SaveOwn,
+    /// Saying whether a user is joined, for a join of a restricted room.
+    VouchFor(&'a str),
+}
+
+/// What another server has just shown of its present.
+pub enum Sign {
+    /// It builds on these events, and on no others.
+    Extremities(Vec<EventId>),
+    /// It has sent these.
+    Pushed(Vec<EventId>),
+    /// It takes none of our users to be in the room.
+    Refusal {
+        /// The newest of their joins when it was asked.
+        last_join: EventId,
+    },
+}
+
+/// A reason to think that the present is old.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Doubt {
+    RemovalWaits,
+    ChosenIsAhead,
+    ChosenRefuses,
+    Stuck,
+    Withdrawn,
+    /// A server that could have ended the user's membership has events that have not resolved.
+    UserMayBeOut,
+}
+
+impl Act<'_> {
+    /// A server that nobody chose must be unable to silence us, so its events stop no send.
+    fn stopped_by(self) -> &'static [Doubt] {
+        use Doubt::*;
+        match self {
+            Self::SaveOwn => &[ChosenIsAhead],
+            Self::Send => &[RemovalWaits, ChosenIsAhead, ChosenRefuses],
+            Self::VouchFor(_) => {
+                &[RemovalWaits, ChosenIsAhead, ChosenRefuses, Stuck, Withdrawn, UserMayBeOut]
+            }
+        }
+    }
+}
+
+/// Refuses an act, with a retry hint, while the room is known to have gone on in a way that bears on it.
+pub fn require_current(room: &mut LiveRoom, act: Act) -> Result<(), JobError> {
+    for &doubt in act.stopped_by() {
+        if let Some(reason) = reason_for(room, doubt, act)? {
+            return Err(JobError::unavailable(reason));
+        }
+    }
+    Ok(())
+}
+
+/// Waits for some seconds at most, while what a chosen server has shown, or is about to, may yet resolve.
+pub async fn until_current(room: &RoomHandle) {
+    let (began, patience) = (Instant::now(), TIMERS.sync.posted_patience);
+    let (hearings, room_id) = (&room.context().hearings, room.room_id());
+    if hearings.has_asked_followers(room_id) && hearings.with_leads(room_id, |it| it.is_empty()) {
+        return;
+    }
+    let may_change = move |room: &mut LiveRoom| {
+        let is_new = |(server, lead): &(ServerName, Lead)| {
+            room.choice_of(server).is_chosen() && now().since(lead.since) < patience
+        };
+        Ok(is_asking(room) || leads(room).iter().any(is_new))
+    };
+    while began.elapsed() < patience && room.run(Priority::Live, may_change).await.unwrap_or(false)
+    {
+        sleep(patience / MAX_LOOKS).await;
+    }
+}
+
+/// Records what a server has shown.
+pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result<(), JobError> {
+    let (time, all) = (now().time, leads(room));
+    let earlier = all.iter().find(|it| it.0 == *server).map(|it| &it.1);
+    let has_place = earlier.is_some()
+        || room.choice_of(server).is_chosen()
+        || all.len() < MAX_LEADS && is_in_room(room, server)?;
+    let new = Lead {
+        ids: Vec::new(),
+        refused_join: None,
+        since: time,
+        last_shown_at: time,
+        is_dismissed: false,
+    };
+    let mut lead = Lead { last_shown_at: time, ..earlier.cloned().unwrap_or(new) };
+    let unresolved = |mut ids: Vec<EventId>| {
+        ids.retain(|id| is_unresolved(room, id));
+        ids
+    };
+    // The oldest are kept, since they tell whether the room gets any further.
+    lead.ids.truncate(MAX_NAMED);
+    match sign {
+        Sign::Extremities(ids) => {
+            let ids = unresolved(ids);
+            lead.ids.retain(|id| !ids.is_empty() && !ids.contains(id));
+            lead.ids.extend(ids);
+            lead.refused_join = None;
+        }
+        Sign::Pushed(ids) => lead.ids.extend(unresolved(ids)),
+        Sign::Refusal { last_join } => {
+            lead.is_dismissed &= lead.refused_join == Some(last_join);
+            (lead.ids, lead.refused_join) = (Vec::new(), Some(last_join));
+        }
+    }
+    if has_place {
+        room.context.hearings.with_leads(room.room_id(), |it| it.insert(server.clone(), lead));
+    }
+    leads(room);
+    Ok(())
+}
+
+/// The newest join of any of our joined users.
+pub(crate) fn last_own_join(room: &mut LiveRoom) -> Result<Option<EventId>, JobError> {
+    let (context, state) = (room.context.clone(), room.present().state()?);
+    let joins = room.joins_of(state, &context.settings.name);
+    Ok(joins.into_iter().max_by_key(|id| room.position(id)))
+}
+
+fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<String>, JobError> {
+    let lacks_events = || "this server cannot take the room's newest events".to_owned();
+    Ok(match doubt {
+        Doubt::RemovalWaits => is_removed_behind_gap(room)?.then(|| {
+            "an event that removes this server from that room waits for its ancestors: \
+             join again with `via`"
+                .into()
+        }),
+        Doubt::ChosenIsAhead => {
+            chosen_with(room, |_, lead| Ok(is_ahead(lead, now().time)))?.map(|server| {
+                format!(
+                    "{server} has events in that room that cannot be resolved here, and a new event \
+                     could undo them. If that lasts, name it in `assume.from`. A leave can go `via` it"
+                )
+            })
+        }
+        Doubt::ChosenRefuses => chosen_with(room, is_refusing)?.map(|server| {
+            format!(
+                "{server} says that this server is not in that room, and no other server is heard: \
+                 join again with `via`, or run `roomstate accept-loss`"
+            )
+        }),
+        Doubt::Stuck => is_stuck(room)?.then(lacks_events),
+        Doubt::Withdrawn => {
+            let heads = room.present().withdrawn_heads();
+            heads.iter().any(|id| !room.untaken.is_event_dismissed(id)).then(lacks_events)
+        }
+        Doubt::UserMayBeOut => match act {
+            Act::VouchFor(user) => may_be_out(room, user)?.then(lacks_events),
+            Act::Send | Act::SaveOwn => None,
+        },
+    })
+}
+
+/// A server that went down before it could hand over some ancestors counts only for a while. One that
+/// has gone on showing what does not resolve has a gap, which is still there when it comes back.
+fn is_ahead(lead: &Lead, now: Time) -> bool {
+    let is_gap = lead.last_shown_at.since(lead.since) >= TIMERS.sync.posted_patience;
+    !lead.ids.is_empty()
+        && (now.since(lead.last_shown_at) < TIMERS.sync.hearing || is_gap && !lead.is_dismissed)
+}
+
+fn is_refusing(room: &mut LiveRoom, lead: &Lead) -> Result<bool, JobError> {
+    if lead.is_dismissed || lead.refused_join.is_none() || lead.refused_join != last_own_join(room)?
+    {
+        return Ok(false);
+    }
+    let (hearings, time) = (&room.context.hearings, now().time);
+    let refusing = hearings.refusing(room.room_id());
+    let heard = hearings.with(room.room_id(), |it| it.heard(time, &TIMERS));
+    let takes_our_events = |(server, at): &(ServerName, Time)| {
+        time.since(*at) < TIMERS.sync.hearing
+            && !refusing.contains(server)
+            && !room.context.is_replica(server)
+    };
+    Ok(!heard.iter().any(takes_our_events))
+}
+
+/// A server in the room that the operator has chosen, and whose lead is `such`.
+fn chosen_with(
+    room: &mut LiveRoom,
+    such: impl Fn(&mut LiveRoom, &Lead) -> Result<bool, JobError>,
+) -> Result<Option<ServerName>, JobError> {
+    for (server, lead) in leads(room) {
+        if room.choice_of(&server).is_chosen()
+            && such(room, &lead)?
+            && (room.context.is_replica(&server) || is_in_room(room, &server)?)
+        {
+            return Ok(Some(server));
+        }
+    }
+    Ok(None)
+}
+
+fn may_be_out(room: &mut LiveRoom, user: &str) -> Result<bool, JobError> {
+    let waiting = room.waiting().filter(|id| !room.untaken.is_event_dismissed(id));
+    let waiting = Vec::from_iter(waiting.take(MAX_READ + 1));
+    if waiting.len() > MAX_READ {
+        return Ok(true);
+    }
+    let last_join = last_own_join(room)?;
+    let counts =
+        |it: &Lead| !it.is_dismissed && (!it.ids.is_empty() || it.refused_join == last_join);
+    let ahead = leads(room).into_iter().filter(|it| counts(&it.1));
+    let mut servers = BTreeSet::from_iter(ahead.map(|it| it.0));
+    for id in waiting {
+        let event = room.held(&id)?;
+        let origin = ServerName::from(event.origin());
+        // Its sender may have been promoted within the gap.
+        if event.state_key() == Some(user) && is_in_room(room, &origin)? {
+            return Ok(true);
+        }
+        servers.insert(origin);
+    }
+    for server in servers {
+        if is_in_room(room, &server)?
+            && (server_of(user) == Some(&server) || has_power(room, &server, false)?)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The leads that the room has not made up, which are the only ones kept.
+fn leads(room: &LiveRoom) -> Vec<(ServerName, Lead)> {
+    room.context.hearings.with_leads(room.room_id(), |leads| {
+        leads.retain(|_, lead| {
+            let before = lead.ids.len();
+            lead.ids.retain(|id| is_unresolved(room, id));
+            if lead.ids.len() < before {
+                lead.since = lead.last_shown_at;
+            }
+            !lead.ids.is_empty() || lead.refused_join.is_some()
+        });
+        Vec::from_iter(leads.clone())
+    })
+}
+
+fn is_unresolved(room: &LiveRoom, id: &EventId) -> bool {
+    room.position(id).is_none() && !room.is_held_up(id) && !room.skipped().contains(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_falls_silent_stays_ahead_only_with_a_gap_whose_loss_is_not_accepted() {
+        let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        for (last_shown, now, is_dismissed, expected) in [
+            (0, 1, false, true),
+            (0, 31, false, false),
+            (15, 1000, false, true),
+            (15, 16, true, true),
+            (15, 46, true, false),
+        ] {
+            let (ids, last_shown_at) = (vec![EventId::from_bytes([0; 32])], at(last_shown));
+            let lead = Lead { ids, refused_join: None, since: at(0), last_shown_at, is_dismissed };
+            assert_eq!(is_ahead(&lead, at(now)), expected, "{last_shown} {now} {is_dismissed}");
+        }
+    }
+}
