@@ -192,7 +192,15 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One failed request made the module drop a ban, and say "verified"](bugs/one-failed-request-made-the-module-drop-a-ban.md).
 - [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).
 - [`audit` reported no reset when a banned user undid the ban by a backdated join](bugs/a-backdated-join-hid-an-undone-ban.md).
+- [A crowd of connections made the server exit with "storage failure"](bugs/a-crowd-of-connections-passed-for-a-failed-disk.md).
+- [A kicked and demoted moderator erased other users' messages](bugs/a-demoted-moderator-erased-messages.md).
+- [The version of `lru` in use was unsound](bugs/a-dependency-was-unsound.md).
+- [A join right after the user's own leave got 200, and the user stayed out](bugs/a-join-right-after-a-leave-lost.md).
+- [A kick beside a ban lifted that ban](bugs/a-kick-beside-a-ban-lifted-it.md).
+- [A message of 44 KB in Russian was refused as too large](bugs/a-long-escaped-message-was-refused.md).
+- [The retry of a refused write got a final answer from one disk](bugs/a-retry-was-answered-from-one-disk.md).
 - [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).
+- [An answer that was being read slowly was cut off as idle](bugs/a-slow-reader-was-taken-for-idle.md).
 - [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
 - [A demoted moderator's backdated kick shut an honest server out](bugs/a-backdated-kick-shut-an-honest-server-out.md).
 - [A backup lacked rooms, failed for an unreadable one, or brought back a deleted one](bugs/a-backup-had-the-wrong-rooms.md).
@@ -405,6 +413,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Withdrawing an assumption made by hand lost a ban that was not yet delivered](bugs/a-withdrawal-lost-an-undelivered-ban.md).
 - [An event that was sent just after a withdrawal was never delivered, and left the state](bugs/an-event-sent-after-a-withdrawal-was-never-delivered.md).
 - [An event that Synapse dropped after its 200 was never sent again](bugs/an-event-that-synapse-dropped-was-never-sent-again.md).
+- [A user could make events that split the room for good](bugs/a-user-could-make-events-that-split-the-room.md).
+- [An event that was overtaken twice went out without the policy server's signature](bugs/an-overtaken-event-went-out-unsigned.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
@@ -640,6 +650,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Two restored replicas vouched for each other](bugs/restored-replicas-vouched-for-each-other.md).
 - [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
 - [Two servers whose own ACLs denied each other kept different states, and both said that they had caught up](bugs/servers-that-deny-each-other-differ.md).
+- [One user's joins through a slow server stopped every room](bugs/slow-histories-stopped-every-room.md).
 - [A stranger froze every room by having slow host names looked up](bugs/slow-names-froze-every-room.md).
 - [Slow readers could keep all streams of histories, and names could keep a witness's one place for readers](bugs/slow-readers-took-all-history-streams.md).
 - [Waiting events, invites, appointments, fraud proofs and deletions did not outlast a disk](bugs/some-acknowledged-things-were-not-refilled.md).

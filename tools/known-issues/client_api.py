@@ -36,6 +36,7 @@ from lib.scenarios import (
     Background,
     eventually,
     execute,
+    must_hold,
     require,
     run,
     set_up,
@@ -47,6 +48,7 @@ QUICK = ["--set=client.sends_per_second=2000"]
 LAZY = {"room": {"state": {"lazy_load_members": True}}}
 
 
+@must_hold
 def kicked_and_demoted_moderator_erases_nothing():
     """A kicked moderator, whose power was taken afterwards, sends its join and some redactions together.
     In the control it waits for the join's answer first."""
@@ -69,6 +71,7 @@ def kicked_and_demoted_moderator_erases_nothing():
         require(left == 20, f"a user of level 0 has erased {20 - left} of the admin's 20 messages, in attempt {attempt + 1}")
 
 
+@must_hold
 def kick_beside_a_ban_does_not_lift_it():
     """Two moderators of one server deal with a spammer at the same moment. In either order it ends up banned.
     In the control the kick waits for the ban's answer."""
@@ -91,6 +94,7 @@ def kick_beside_a_ban_does_not_lift_it():
     require(not lifted, f"{lifted} of 20 acknowledged bans are lifted, although nobody has asked for an unban")
 
 
+@must_hold
 def acknowledged_leave_survives_a_replica_s_disk():
     """A leave gets 429 while the other replica is down, and the client repeats it. Then the first replica loses its disk.
     In the control the other replica stays up."""
@@ -813,6 +817,7 @@ def scrolling_back_after_the_step_to_resident_skips_nothing():
         require(not missing, f"neither the sync nor the pages before it have {missing}")
 
 
+@must_hold
 def join_right_after_a_kick_is_made_or_refused():
     """A member's witness has acknowledged a kick, and the user then joins again. In the control it waits until its server shows the kick."""
     with set_up():

@@ -317,6 +317,7 @@ def via_does_not_get_round_the_policy_server():
             f"via these servers the refused membership gets {replies}, and it is in the room's state")
 
 
+@must_hold
 def overtaken_event_is_not_sent_unsigned():
     """The power levels change twice while the policy server signs a message. In the control they change once."""
     def change_levels(event):

@@ -7,12 +7,13 @@ from lib.clients import MEMBER, homeserver
 from lib.federation import BUSY, HONEST, escape, patiently
 from lib.members import Links
 from lib.outside import ACL, person, restricted_to, synapse
-from lib.scenarios import CONTROL, eventually, require, run, set_up, within
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 LAZY = {"room": {"state": {"lazy_load_members": True}}}
 REFUSED = (400, 403)
 
 
+@must_hold
 def redacted_acl_shuts_nobody_out():
     """A moderator, who may not change the ACL, redacts it. Synapse is restarted, which empties its caches.
     In the control the moderator redacts a message."""
@@ -39,6 +40,7 @@ def redacted_acl_shuts_nobody_out():
             f"{sam.ok_in(room, 'GET', f'state/{ACL}/')}, and it takes neither the owner's new ACL nor a message in 45 s")
 
 
+@must_hold
 def redacted_power_levels_split_no_room():
     """In a private room of version 10, the owner redacts the power levels. A plain user of Synapse then invites a friend,
     who joins. In the control the owner redacts a message."""
@@ -64,6 +66,7 @@ def redacted_power_levels_split_no_room():
     eventually(15, check)
 
 
+@must_hold
 def acl_without_allow_can_be_mended():
     """The owner sets an ACL that has only `deny`, sees the mistake and mends it. In the control it has `allow` too."""
     with set_up():
@@ -198,6 +201,7 @@ def own_message_is_known_after_a_restart():
     require(told == "first", f"its sender gets the message with the transaction ID {told}")
 
 
+@must_hold
 def join_right_after_a_leave_holds():
     """A server's only user leaves a restricted room of Synapse's, and joins it again at once.
     In the control it first waits until Synapse has the leave."""
@@ -221,6 +225,7 @@ def join_right_after_a_leave_holds():
                 f"and a message gets {ada.try_to_say(room)}")
 
 
+@must_hold
 def long_russian_message_is_sent():
     """A message of 44,000 bytes is sent with its letters escaped, as matrix-nio does. In the control it is in Latin letters."""
     with set_up():

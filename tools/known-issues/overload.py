@@ -8,7 +8,7 @@ from lib.clients import CLIENT, Person, homeserver
 from lib.federation import API, ATTACKER, BUSY, Server, escape, in_room, patiently
 from lib.hostile import MATRIX, Hostile, event_id
 from lib.members import Links
-from lib.scenarios import CONTROL, Background, require, run, set_up, within
+from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 from lib.stress import (
     Invitee,
     Trickle,
@@ -28,6 +28,7 @@ from lib.stress import (
 )
 
 
+@must_hold
 def slow_histories_stop_no_other_room():
     """One user joins 280 rooms through a server that sends each history at a byte a second. The other rooms go on.
 
@@ -49,6 +50,7 @@ def slow_histories_stop_no_other_room():
                                  f"and /ready says {server.call('/ready').status}")
 
 
+@must_hold
 def crowd_of_clients_stops_no_server():
     """Waves of 1,100 clients connect to a server with 1,024 descriptors, while rooms are made, used and deleted.
 
@@ -86,6 +88,7 @@ def long_polls_of_clients_block_no_send():
     require(reply.status in (200, *BUSY), f"while each poll is answered three times, a message gets {reply}")
 
 
+@must_hold
 def steady_reader_gets_its_whole_answer():
     """A program reads a user's first stream, of 20 MB, at 180 kB/s and without a pause. The control reads ten times as fast."""
     with set_up():
@@ -96,6 +99,7 @@ def steady_reader_gets_its_whole_answer():
     require(status == 200 and is_whole, f"the stream gets {status}, and is cut off after {count / 1e6:.1f} MB")
 
 
+@must_hold
 def long_polls_cut_no_backup():
     """A backup is read at 500 kB/s beside 1,600 long polls, of the 1,792 that are allowed. The control has 1,000."""
     with set_up():

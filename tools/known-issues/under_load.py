@@ -26,6 +26,7 @@ from lib.scenarios import (
     CONTROL,
     Background,
     eventually,
+    must_hold,
     require,
     run,
     set_up,
@@ -34,6 +35,7 @@ from lib.scenarios import (
 )
 
 
+@must_hold
 def kick_beside_ban_lifts_nothing():
     """Two moderators on one server turn on a spammer at the same moment: one bans, and one kicks. In either order the user ends
     banned, since a kick of a banned user is refused. In the control the kick waits for the ban's answer."""
@@ -277,6 +279,7 @@ def new_name_reaches_the_room():
     eventually(40, check)
 
 
+@must_hold
 def retried_redaction_gets_its_event():
     """A moderator's redaction is made, the moderator is demoted, and its client repeats the request under the same transaction ID.
     That must get the first event. The control has no demotion."""

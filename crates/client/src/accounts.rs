@@ -82,7 +82,7 @@ impl Accounts {
         Ok(HashTurn([place, self.hashing.acquire().await.map_err(|_| busy())?]))
     }
 
-    /// Makes an account, unless the name is taken.
+    /// Makes an account, unless the name is taken. It has yet to be [acknowledged](Table::acknowledge).
     pub async fn create(
         &self,
         user: &str,
@@ -97,7 +97,9 @@ impl Accounts {
         let password = errors::blocking(hash).await?;
         drop(turn);
         let account = Account { password, display_name: Some(name.into()), devices: Vec::new() };
-        self.table.update(user, |old| old.map_or(Ok(Some(account)), |_| Err(name_in_use()))).await
+        self.table
+            .change_row(user, |old| old.map_or(Ok(Some(account)), |_| Err(name_in_use())))
+            .await
     }
 
     pub async fn has_password(
@@ -184,23 +186,35 @@ impl Accounts {
 
 /// The registrations that have shown the token, by the hash of their session.
 #[derive(Default)]
-pub(crate) struct Registrations(Mutex<VecDeque<(String, Time)>>);
+pub(crate) struct Registrations(Mutex<VecDeque<(String, Time, Registration)>>);
+
+/// The right to one account.
+#[derive(Default)]
+pub(crate) struct Registration {
+    /// The user whose account an earlier request has made, before it was refused.
+    pub made: Option<String>,
+}
 
 impl Registrations {
-    pub fn add(&self, session: &str) {
+    pub fn add(&self, session: &str, registration: Registration) {
         let mut sessions = self.0.lock();
         if sessions.len() == MAX_REGISTRATIONS {
             sessions.pop_front();
         }
-        sessions.push_back((hash(session), now().time));
+        sessions.push_back((hash(session), now().time, registration));
     }
 
-    /// Whether a session has shown the token lately. That is good for one account.
-    pub fn take(&self, session: &str) -> bool {
+    pub fn has_made_account(&self, session: &str) -> bool {
+        let session = hash(session);
+        self.0.lock().iter().any(|it| it.0 == session && it.2.made.is_some())
+    }
+
+    /// The registration of a session that has shown the token lately.
+    pub fn take(&self, session: &str) -> Option<Registration> {
         let (mut sessions, session) = (self.0.lock(), hash(session));
-        let found =
-            sessions.iter().rposition(|it| it.0 == session).and_then(|it| sessions.remove(it));
-        found.is_some_and(|(_, at)| now().since(at) < REGISTRATION_LIFETIME)
+        let found = sessions.iter().rposition(|it| it.0 == session)?;
+        let (_, at, registration) = sessions.remove(found)?;
+        (now().since(at) < REGISTRATION_LIFETIME).then_some(registration)
     }
 }
 

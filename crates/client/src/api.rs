@@ -52,7 +52,7 @@ pub(crate) struct Api {
 }
 
 /// One of this server's aliases.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Alias {
     pub room_id: RoomId,
     pub creator: String,
@@ -77,6 +77,14 @@ impl Api {
 
     pub fn name(&self) -> &ServerName {
         &self.context.settings.name
+    }
+
+    /// The refusal of a write, once the rows on which it rests have their copies. It may tell a retry that its change stands.
+    pub async fn confirmed(&self, refusal: MatrixError) -> MatrixError {
+        match &*refusal.errcode {
+            "M_UNKNOWN_TOKEN" | "M_USER_IN_USE" => self.accounts.table.confirmed(refusal).await,
+            _ => refusal,
+        }
     }
 
     /// A user's way into a room.

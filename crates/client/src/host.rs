@@ -19,9 +19,6 @@ pub trait Host: Send + Sync + 'static {
     /// Sends an event, and returns once it is acknowledged.
     fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId>;
 
-    /// Sends a join that changes a user's profile, unless that user is no longer joined.
-    fn send_profile(&self, room_id: RoomId, join: Draft) -> Outcome<()>;
-
     /// Joins a room, through one of `via` unless this server is in it. It returns once the user
     /// can talk, or the server has been on its way to that for some time.
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis>;

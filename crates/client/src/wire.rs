@@ -21,7 +21,8 @@ use serde::Serialize;
 use crate::accounts::Session;
 use crate::api::Api;
 
-const MAX_BODY_BYTES: usize = 128 << 10;
+/// An event of 64 KiB fits even if its client writes each byte as `\u00XX`.
+const MAX_BODY_BYTES: usize = 6 * (64 << 10);
 /// Web clients come from any site. No cookie is believed, so such a site gains nothing without a token.
 const FOR_BROWSERS: [(&str, &str); 6] = [
     ("access-control-allow-origin", "*"),
@@ -92,8 +93,15 @@ impl Routes {
 
     pub fn into_router(self) -> Router<Arc<Api>> {
         let add = |router: Router<_>, (method, path, handler): (Method, String, Handler)| {
-            let handle =
-                async move |State(api), request| handler(Call::read(api, request).await?).await;
+            let is_write = method != Method::GET;
+            let handle = async move |State(api): State<Arc<Api>>, request| match handler(
+                Call::read(api.clone(), request).await?,
+            )
+            .await
+            {
+                Err(refusal) if is_write => Err(api.confirmed(refusal).await),
+                answer => answer,
+            };
             let route = MethodFilter::try_from(method)
                 .map_or_else(|_| MethodRouter::new(), |it| on(it, handle));
             router.route(&path, route)

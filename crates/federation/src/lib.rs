@@ -6,10 +6,12 @@
 //! - [`Keyring`] learns other servers' keys, and only from sources that the operator chose.
 //! - [`Gossip`] is one room's gossipsub mesh, carried over the same port as everything else.
 
+mod activity;
 mod addresses;
 mod caller;
 mod client;
 mod clock;
+pub mod descriptors;
 mod error;
 mod gossip;
 mod keyring;

@@ -29,10 +29,11 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+use crate::activity::{Activity, Handling, LastUse, WatchedStream};
 use crate::addresses::{Quota, Share};
 use crate::pacing::{PacedExecutor, Pacer};
 use crate::unwritten::Unwritten;
-use crate::{ClientAddress, Identity, MatrixError, Proxies};
+use crate::{ClientAddress, Identity, MatrixError, Proxies, descriptors};
 
 /// Connections that the kernel holds for us during a burst.
 const BACKLOG: u32 = 4096;
@@ -152,6 +153,11 @@ impl Listener {
         if let Some(endpoint) = self.quic {
             tokio::spawn(shared.clone().accept_quic(endpoint));
         }
+        let assured = (descriptors::limit() / 128).max(4);
+        let make_room = || {
+            shared.crowded.notify_waiters();
+            sleep(CROWDED_IDLE / 10)
+        };
         let accepting = async {
             loop {
                 let Ok(Ok(place)) =
@@ -160,7 +166,16 @@ impl Listener {
                     shared.crowded.notify_waiters();
                     continue;
                 };
-                match self.socket.accept().await {
+                // No crowd at another listener, and no number of rooms, shuts this one.
+                let has_few = || connections - places.available_permits() <= assured;
+                let accepting = async {
+                    let (stream, remote) = self.socket.accept().await?;
+                    io::Result::Ok((
+                        descriptors::within_reach(stream, has_few, make_room).await?,
+                        remote,
+                    ))
+                };
+                match accepting.await {
                     Ok((stream, remote)) => {
                         shared.make_room_among(&places);
                         let shared = shared.clone();
@@ -175,8 +190,7 @@ impl Listener {
                     Err(error) => {
                         // Most likely out of file descriptors, which takes time to pass.
                         tracing::warn!(%error, "cannot accept a connection");
-                        shared.crowded.notify_waiters();
-                        sleep(CROWDED_IDLE / 10).await;
+                        make_room().await;
                     }
                 }
             }
@@ -366,9 +380,7 @@ impl Shared {
                 };
                 let response = counted(response, &answers, address);
                 drop(share);
-                let activity = handling.0.clone();
-                drop(handling);
-                Ok::<_, Infallible>(response.map(|body| Watched { body, activity }))
+                Ok::<_, Infallible>(response.map(|body| handling.answer_with(body)))
             }
         });
         let mut builder = auto::Builder::new(PacedExecutor(self.pacer.clone(), owner));
@@ -378,6 +390,7 @@ impl Shared {
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_STREAMS)
             .max_header_list_size(MAX_HEADER_BYTES as u32);
+        let stream = WatchedStream::new(stream, activity.clone());
         let mut connection =
             pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         tokio::select! {
@@ -394,11 +407,14 @@ impl Shared {
     async fn until_idle(&self, activity: &Activity) {
         let mut crowded = false;
         loop {
-            let LastUse { handlers, requests, at } = *activity.0.lock();
+            let LastUse { handlers, answers, is_stalled, requests, at } = activity.last_use();
             let since = if handlers > 0 { Instant::now() } else { at };
             let allowed =
                 if requests == 0 { self.limits.header_timeout } else { self.limits.idle_timeout };
-            if since.elapsed() >= if crowded { CROWDED_IDLE } else { allowed } {
+            // A socket's buffer takes more only once a slow reader has emptied much of it.
+            let in_a_crowd =
+                if answers > 0 || is_stalled { self.limits.body_timeout } else { CROWDED_IDLE };
+            if since.elapsed() >= if crowded { in_a_crowd.min(allowed) } else { allowed } {
                 return;
             }
             crowded = tokio::select! {
@@ -406,73 +422,6 @@ impl Shared {
                 () = self.crowded.notified() => true,
             };
         }
-    }
-}
-
-/// When a connection last did something useful.
-struct Activity(Mutex<LastUse>);
-
-#[derive(Clone, Copy)]
-struct LastUse {
-    handlers: usize,
-    requests: u64,
-    at: Instant,
-}
-
-impl Activity {
-    fn new() -> Self {
-        Self(Mutex::new(LastUse { handlers: 0, requests: 0, at: Instant::now() }))
-    }
-}
-
-/// Marks a connection as busy while a handler runs.
-struct Handling(Arc<Activity>);
-
-impl Handling {
-    fn begin(activity: Arc<Activity>) -> Self {
-        let mut progress = activity.0.lock();
-        progress.handlers += 1;
-        progress.requests += 1;
-        drop(progress);
-        Self(activity)
-    }
-}
-
-impl Drop for Handling {
-    fn drop(&mut self) {
-        let mut progress = self.0.0.lock();
-        progress.handlers -= 1;
-        progress.at = Instant::now();
-    }
-}
-
-/// A response body that counts as activity for as long as the client keeps reading it.
-struct Watched {
-    body: Body,
-    activity: Arc<Activity>,
-}
-
-impl hyper::body::Body for Watched {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let polled = Pin::new(&mut self.body).poll_frame(context);
-        if polled.is_ready() {
-            self.activity.0.lock().at = Instant::now();
-        }
-        polled
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
     }
 }
 

@@ -6,7 +6,7 @@ use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
 use roomstate_node::author::{Elsewhere, Planner, Taker};
-use roomstate_node::join::client::ask_for_template;
+use roomstate_node::join::{LeftBehind, require_join_holds};
 use roomstate_node::rooms::{membership_in, remaining_without_us};
 use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
@@ -180,7 +180,8 @@ impl Handshake<'_> {
     pub async fn propose(&self, content: &str) -> Result<Proposal, ClientError> {
         let Self { matrix, resident, room_id, user, change } = *self;
         let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
-        let response = ask_for_template(&matrix.client, resident, subject, &query).await?;
+        let left = LeftBehind::by(user, &matrix.rooms, room_id).await?;
+        let response = left.ask_for_template(&matrix.client, resident, subject, &query).await?;
         let held = matrix.rooms.get(room_id).map(|room| room.version());
         let known = held.or_else(|| Some(matrix.members.taking_part(room_id)?.create().version()));
         if known.is_some_and(|version| version != response.room_version) {
@@ -233,7 +234,15 @@ impl Handshake<'_> {
                     matrix.sync.room(&room).add_contact(resident, None).await?;
                 } else if change == Change::Join {
                     add_holders(&room, resident, Vec::new()).await?;
-                    matrix.spawn(come_back(matrix.clone(), room, resident.into(), event.id()));
+                    matrix.spawn(come_back(
+                        matrix.clone(),
+                        room.clone(),
+                        resident.into(),
+                        event.id(),
+                    ));
+                }
+                if change == Change::Join {
+                    require_join_holds(&room, event.clone()).await?;
                 }
             }
             _ => {}

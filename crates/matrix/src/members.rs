@@ -2,10 +2,10 @@
 
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::MatrixError;
-use roomstate_node::Draft;
 use roomstate_node::author::{Planner, Taker};
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
+use roomstate_node::{Condition, Draft};
 
 use super::handshake::{Handshake, Proposal};
 use super::invites::{close_answered, deliver, invited_server, is_removal, tell_of_removal};
@@ -76,7 +76,11 @@ async fn change_own(
         return Ok(list(member, Some(planner), event).await);
     }
     let inviters = matrix.inviters(room_id, user);
-    let may_pass = |change: &Change| *change == Change::Join || !inviters.is_empty();
+    // A resident's template knows nothing of the condition.
+    let may_pass = |change: &Change| {
+        draft.condition != Condition::WhileJoined
+            && (*change == Change::Join || !inviters.is_empty())
+    };
     let sent = member.send(draft.clone(), planner).await;
     let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_)));
     match change.filter(may_pass) {

@@ -49,8 +49,8 @@ pub use proving::keep_note;
 pub use records::Records;
 pub use replicas::Replicas;
 pub use rooms::{
-    Access, Commit, Commits, Delivery, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle,
-    Source, Standing, Summary, preload,
+    Access, Commit, Commits, Condition, Delivery, Draft, Joiner, LiveRoom, Present, Priority,
+    RoomHandle, Source, Standing, Summary, preload,
 };
 pub use settings::{
     ClientApiSettings, FederationSettings, Limits, LogSettings, Settings, WitnessSettings,

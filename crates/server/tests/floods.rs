@@ -32,7 +32,13 @@ fn key(server: &str) -> SigningKey {
 
 fn draft(server: &str, event_type: &str, state_key: Option<String>, content: &str) -> Draft {
     let (sender, event_type) = (format!("@user:{server}"), event_type.into());
-    Draft { sender, event_type, state_key, content: content.into() }
+    Draft {
+        sender,
+        event_type,
+        state_key,
+        content: content.into(),
+        condition: roomstate_node::Condition::RulesAlone,
+    }
 }
 
 fn message(server: &str) -> Draft {
@@ -85,7 +91,7 @@ impl Resident {
     }
 
     fn sign(&self, key: &SigningKey, draft: Draft, parent: EventId) -> Pdu {
-        let Draft { sender, event_type, state_key, content } = draft;
+        let Draft { sender, event_type, state_key, content, .. } = draft;
         let template = Template {
             room_id: self.room.room_id().into(),
             auth_events: vec![self.levels, self.joins[&sender]],

@@ -153,24 +153,17 @@ impl Reader {
         self.entries(Part::Members).await
     }
 
-    /// Refuses unless the user may redact an event: an own one, or any with the power to. Other servers obey
-    /// whatever redaction comes from the server of its target, so only this server can check that.
-    pub async fn require_may_redact(&self, id: EventId) -> Result<(), JobError> {
-        let (extent, user) = (self.extent.clone(), self.user.clone());
-        let check = self.source.run(move |view| {
+    /// Who has sent an event, whether or not the user may see it.
+    pub async fn sender_of(&self, id: EventId) -> Result<String, JobError> {
+        let extent = self.extent.clone();
+        let read = self.source.run(move |view| {
             Box::pin(async move {
                 view.require_fit(&extent)?;
-                let Some(sender) = view.sender_of(&extent, id).await? else { return Ok(None) };
-                Ok(Some(sender == user || view.may_redact_others(&extent, &user).await?))
+                view.sender_of(&extent, id).await
             })
         });
-        let refusal = match check.await? {
-            Some(true) => return Ok(()),
-            Some(false) => JobError::forbidden("you may not redact other users' events"),
-            None => JobError::not_found("there is no such event"),
-        };
-        Err(self
-            .unless_unfed(refusal, |it| it.id() == id || it.event_type() == "m.room.power_levels"))
+        let unknown = JobError::not_found("there is no such event");
+        read.await?.ok_or_else(|| self.unless_unfed(unknown, |it| it.id() == id))
     }
 
     fn unless_unfed(&self, refusal: JobError, matters: impl Fn(&Pdu) -> bool) -> JobError {

@@ -346,6 +346,7 @@ fn amid_the_fetch(cast: &Cast) -> (Node, Value) {
 /// Has the room's creator ban or kick the user of a join, at the first rogue.
 fn remove(cast: &Cast, status: &Value, membership: &str) {
     let draft = Draft {
+        condition: roomstate_node::Condition::RulesAlone,
         sender: cast.room.events[0].sender().into(),
         event_type: "m.room.member".into(),
         state_key: status["user"].as_str().map(Into::into),

@@ -23,6 +23,7 @@ use crate::settling::{let_it_go_on, not_now};
 async fn add_user(cast: &Cast, rogue: &Rogue) -> Result<EventId, MatrixError> {
     let (server, user) = (rogue.server(), format!("@own:{}", rogue.name));
     let draft = Draft {
+        condition: roomstate_node::Condition::RulesAlone,
         sender: user.clone(),
         event_type: "m.room.member".into(),
         state_key: Some(user),

@@ -179,7 +179,10 @@ fn a_bad_signature_under_a_key_that_is_yet_to_be_published_is_not_passed_on() {
 
 #[test]
 fn only_servers_in_the_room_may_read_it() {
-    let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    // An ACL knows no ports, and may not deny its own server.
+    let mut node = Node::new();
+    node.name = node.name.replace("127.0.0.1", "localhost");
+    let (node, stranger) = (node.started(), Stranger::serving(Router::new()));
     let (admin, user) = (node.user("ada"), format!("@bo:{}", stranger.name));
     let room_id = node.create_room(json!({"creator": admin}));
     let head = node.get(&room_path(&room_id, "state")).ids("heads")[0];

@@ -83,13 +83,18 @@ pub(super) async fn create(
     api.limits.sends.take(&user, 1)?;
     let _naming = api.naming.lock().await;
     let taken = MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", "that alias is taken");
-    require_free(&api, &request.room_alias, &user, taken)?;
-    add(&api, &request.room_alias, Alias { room_id, creator: user }).await?;
+    let (name, alias) = (request.room_alias.as_str(), Alias { room_id, creator: user });
+    if api.aliases.is_unacknowledged(name) && api.aliases.get(name).as_ref() == Some(&alias) {
+        api.aliases.acknowledge(name).await?;
+    } else {
+        require_free(&api, &request.room_alias, &alias.creator, taken).await?;
+        add(&api, &request.room_alias, alias).await?;
+    }
     done()
 }
 
 /// Refuses unless a user may make this alias.
-pub(super) fn require_free(
+pub(super) async fn require_free(
     api: &Api,
     alias: &RoomAliasId,
     user: &str,
@@ -103,14 +108,17 @@ pub(super) fn require_free(
             api.name()
         )));
     }
-    api.aliases.read(|aliases| {
-        if aliases.values().filter(|it| it.creator == user).count() >= MAX_ALIASES_PER_USER {
-            return Err(MatrixError::forbidden(format!(
-                "a user may have {MAX_ALIASES_PER_USER} aliases"
-            )));
-        }
-        if aliases.contains_key(alias.as_str()) { Err(taken) } else { Ok(()) }
-    })
+    if api.aliases.read(|it| it.values().filter(|it| it.creator == user).count())
+        >= MAX_ALIASES_PER_USER
+    {
+        return Err(MatrixError::forbidden(format!(
+            "a user may have {MAX_ALIASES_PER_USER} aliases"
+        )));
+    }
+    match api.aliases.get(alias.as_str()) {
+        Some(_) => Err(api.aliases.confirmed(taken).await),
+        None => Ok(()),
+    }
 }
 
 pub(super) async fn add(api: &Api, name: &RoomAliasId, alias: Alias) -> Result<(), MatrixError> {
@@ -126,10 +134,13 @@ pub(super) async fn delete(
     request: delete_alias::v3::Request,
 ) -> Answer {
     api.limits.sends.take(&user, 1)?;
-    let delete = move |alias: Option<Alias>| match alias.ok_or_else(no_such_alias)?.creator == user
-    {
-        true => Ok(None),
-        false => Err(MatrixError::forbidden("only the user who made an alias may delete it")),
+    let is_retry = api.aliases.is_unacknowledged(request.room_alias.as_str());
+    let delete = move |alias: Option<Alias>| match alias {
+        None if !is_retry => Err(no_such_alias()),
+        Some(alias) if alias.creator != user => {
+            Err(MatrixError::forbidden("only the user who made an alias may delete it"))
+        }
+        _ => Ok(None),
     };
     api.aliases.update(request.room_alias.as_str(), delete).await?;
     done()

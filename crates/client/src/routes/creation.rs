@@ -78,7 +78,9 @@ pub(super) async fn create_room(
         api.require_place_for_room(&user).await?;
         let taken =
             MatrixError::new(StatusCode::BAD_REQUEST, "M_ROOM_IN_USE", "that alias is taken");
-        alias.as_ref().map_or(Ok(()), |it| aliases::require_free(&api, it, &user, taken))?;
+        if let Some(alias) = &alias {
+            aliases::require_free(&api, alias, &user, taken).await?;
+        }
         let room_id = api.host.create_room(new, drafts).await?;
         if let Some(alias) = &alias {
             aliases::add(&api, alias, Alias { room_id: room_id.clone(), creator: user.clone() })

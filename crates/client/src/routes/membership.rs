@@ -1,9 +1,9 @@
 //! Joining, leaving, inviting, kicking and banning.
 
 use axum::http::StatusCode;
-use roomstate_event::{RoomId, ServerName, json};
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::MatrixError;
-use roomstate_node::{Draft, JobError};
+use roomstate_node::{Condition, Draft};
 use roomstate_users::Membership;
 use ruma::api::client::membership::invite_user::v3::InvitationRecipient;
 use ruma::api::client::membership::{
@@ -62,27 +62,20 @@ async fn join_through(
     via: Vec<ServerName>,
     reason: Option<String>,
 ) -> Answer {
-    // A new join may be the cure for one that the room's state lacks.
-    let known = api.users.room_of(user, &room_id).await.unwrap_or_default();
-    let basis =
-        match known.as_ref().and_then(|it| it.status()).filter(|it| it.unavailable.is_none()) {
-            Some(status) if status.caught_up => status.join.clone(),
-            _ => {
-                let is_held = api.users.holds(&room_id);
-                api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
-                if !is_held {
-                    api.require_place_for_room(user).await?;
-                }
-                api.host.join(room_id.clone(), own_join(api, user, reason), via).await?
-            }
-        };
+    let is_held = api.users.holds(&room_id);
+    api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
+    if !is_held {
+        api.require_place_for_room(user).await?;
+    }
+    let basis = api.host.join(room_id.clone(), own_join(api, user, reason), via).await?;
     api.users.settle(&room_id).await?;
     reply_json(json!({"room_id": room_id, "org.roomstate.join": basis}))
 }
 
 /// A user's join, with the display name.
 pub(super) fn own_join(api: &Api, user: &str, reason: Option<String>) -> Draft {
-    member_draft(api, [user, user], json!({"membership": "join"}), reason)
+    let join = member_draft(api, [user, user], json!({"membership": "join"}), reason);
+    Draft { condition: Condition::Join, ..join }
 }
 
 /// A membership that `sender` gives to `target`. A join and an invite carry the name of a user of ours.
@@ -102,6 +95,7 @@ pub(super) fn member_draft(
         event_type: MEMBER.into(),
         state_key: Some(target.into()),
         content: content.to_string(),
+        condition: Condition::RulesAlone,
     }
 }
 
@@ -111,29 +105,26 @@ pub(super) async fn leave(
     request: leave_room::v3::Request,
 ) -> Answer {
     let room_id = RoomId::from(request.room_id.as_str());
-    let membership = api.membership(&user, &room_id).await?;
-    if matches!(membership, Membership::Leave | Membership::Ban) {
-        // A retry finds the user gone.
-        return api
-            .users
-            .room_of(&user, &room_id)
-            .await?
-            .map_or(Err(roomstate_users::not_in_room().into()), |_| done());
-    }
+    let known = api.users.room_of(&user, &room_id).await?;
+    let membership = known.ok_or_else(roomstate_users::not_in_room)?.membership();
     api.limits.sends.take(&user, 1)?;
     let draft = member_draft(&api, [&user, &user], json!({"membership": "leave"}), request.reason);
-    match api.host.leave(room_id.clone(), draft).await {
-        // An inviter that is out of reach, or that refuses, cannot keep the user invited.
-        Err(error)
-            if membership != Membership::Invite
-                || error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY =>
-        {
-            return Err(error);
-        }
-        _ => {}
+    let left =
+        api.host.leave(room_id.clone(), Draft { condition: Condition::Leave, ..draft }).await;
+    if let Err(error) = &left
+        && (error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
+            || error.status == StatusCode::INTERNAL_SERVER_ERROR)
+    {
+        return Err(error.clone());
     }
-    if api.membership(&user, &room_id).await? == Membership::Invite {
-        api.users.note_declined(&user, &room_id).await?;
+    match (membership, api.membership(&user, &room_id).await?) {
+        // An inviter that is out of reach, or that refuses, cannot keep the user invited.
+        (Membership::Invite, Membership::Invite) => {
+            api.users.note_declined(&user, &room_id).await?
+        }
+        // This server may have no part in the room any more, and so nothing to acknowledge.
+        (_, Membership::Leave | Membership::Ban) => {}
+        _ => left?,
     }
     done()
 }
@@ -148,26 +139,19 @@ pub(super) async fn invite(
     };
     let change =
         Change { room_id: request.room_id, target: recipient.user_id, reason: recipient.reason };
-    change.make(&call.api, &session.user, "invite", None).await
+    change.make(&call.api, &session.user, "invite", Condition::RulesAlone).await
 }
 
 pub(super) async fn kick(call: Call, session: Session, request: kick_user::v3::Request) -> Answer {
     let change =
         Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
-    change
-        .make(
-            &call.api,
-            &session.user,
-            "leave",
-            Some((&["join", "invite", "knock"], "is not in the room")),
-        )
-        .await
+    change.make(&call.api, &session.user, "leave", Condition::Kick).await
 }
 
 pub(super) async fn ban(call: Call, session: Session, request: ban_user::v3::Request) -> Answer {
     let change =
         Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
-    change.make(&call.api, &session.user, "ban", None).await
+    change.make(&call.api, &session.user, "ban", Condition::RulesAlone).await
 }
 
 pub(super) async fn unban(
@@ -177,7 +161,7 @@ pub(super) async fn unban(
 ) -> Answer {
     let change =
         Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
-    change.make(&call.api, &session.user, "leave", Some((&["ban"], "is not banned"))).await
+    change.make(&call.api, &session.user, "leave", Condition::Unban).await
 }
 
 /// A change to another user's membership.
@@ -188,30 +172,12 @@ struct Change {
 }
 
 impl Change {
-    /// A kick and an unban are the same event, so each is made `only_from` some memberships.
-    async fn make(
-        self,
-        api: &Api,
-        user: &str,
-        membership: &str,
-        only_from: Option<(&[&str], &str)>,
-    ) -> Answer {
+    async fn make(self, api: &Api, user: &str, membership: &str, condition: Condition) -> Answer {
         let (room_id, target) = (RoomId::from(self.room_id.as_str()), self.target.as_str());
         api.require_joined(user, &room_id).await?;
-        if let Some((allowed, otherwise)) = only_from {
-            let reader = api.reader(user, &room_id).await?;
-            let entry = reader.entry(MEMBER, target).await?;
-            let current = entry
-                .as_ref()
-                .and_then(|it| json::string(json::get(it.pdu.content(), "membership")?));
-            if !current.is_some_and(|it| allowed.contains(&&*it)) {
-                let refusal = JobError::forbidden(format!("{target} {otherwise}"));
-                return Err(reader.refusal_by_entry(MEMBER, target, refusal).into());
-            }
-        }
         let draft =
             member_draft(api, [user, target], json!({"membership": membership}), self.reason);
-        send_state(api, room_id, draft).await?;
+        send_state(api, room_id, Draft { condition, ..draft }).await?;
         done()
     }
 }

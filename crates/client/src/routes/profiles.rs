@@ -3,6 +3,7 @@
 use futures::{StreamExt, stream};
 use roomstate_event::{RoomId, is_user_of, server_of};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_node::{Condition, Draft};
 use roomstate_users::Membership;
 use ruma::api::client::profile::{get_profile, set_display_name};
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,6 @@ pub(super) async fn set_display_name(
 
 /// Puts a joined user's display name into that user's membership.
 async fn show_name(api: &Api, user: &str, room_id: RoomId) -> Result<(), MatrixError> {
-    api.require_joined(user, &room_id).await?;
-    api.host.send_profile(room_id, own_join(api, user, None)).await
+    let profile = Draft { condition: Condition::WhileJoined, ..own_join(api, user, None) };
+    api.host.send(room_id, profile, None).await.map(drop)
 }

@@ -10,7 +10,7 @@ use ruma::api::client::account::{get_username_availability, register};
 use serde::Deserialize;
 use serde_json::json;
 
-use crate::accounts::{check_lengths, hash, name_in_use, random_text};
+use crate::accounts::{Registration, check_lengths, hash, name_in_use, random_text};
 use crate::api::Api;
 use crate::limits::name_of;
 use crate::wire::{Answer, Call, id, reply};
@@ -47,10 +47,12 @@ pub(super) async fn register(call: Call) -> Answer {
         return Err(MatrixError::forbidden("this server has no guests"));
     }
     let mut request: Request = json::from_slice(&call.body).map_err(MatrixError::bad_json)?;
-    request.username.iter().try_for_each(|name| free_user_id(api, name).map(drop))?;
     request.password.iter().try_for_each(|it| check_lengths(it, request.device_id.as_deref()))?;
     let Auth { r#type, session, token: given } = request.auth.take().unwrap_or_default();
     let session = session.unwrap_or_else(|| random_text(32));
+    if !api.registrations.has_made_account(&session) {
+        request.username.iter().try_for_each(|name| free_user_id(api, name).map(drop))?;
+    }
     match r#type.as_deref() {
         Some(TOKEN_STAGE) => {
             api.limits.check_guess(TOKEN_STAGE, *address)?;
@@ -58,19 +60,22 @@ pub(super) async fn register(call: Call) -> Answer {
                 api.limits.note_wrong_guess(TOKEN_STAGE, *address);
                 return challenge(&session, &[], Some("that is not the registration token"));
             }
-            api.registrations.add(&session);
+            api.registrations.add(&session, Registration::default());
             challenge(&session, &[TOKEN_STAGE], None)
         }
-        Some(DUMMY_STAGE) if api.registrations.take(&session) => {
+        Some(DUMMY_STAGE) => {
+            let Some(mut registration) = api.registrations.take(&session) else {
+                return challenge(&session, &[], None);
+            };
             let (api, address) = (api.clone(), *address);
             errors::detached(async move {
                 let allowed = api.limits.logins.take(&name_of(address), 1);
                 let outcome = async {
                     allowed?;
-                    create(&api, request).await
+                    create(&api, request, &mut registration).await
                 }
                 .await;
-                outcome.inspect_err(|_| api.registrations.add(&session))
+                outcome.inspect_err(|_| api.registrations.add(&session, registration))
             })
             .await
         }
@@ -81,12 +86,20 @@ pub(super) async fn register(call: Call) -> Answer {
 async fn create(
     api: &Api,
     Request { username, password, device_id, inhibit_login, .. }: Request,
+    registration: &mut Registration,
 ) -> Answer {
     let missing =
         || MatrixError::new(StatusCode::BAD_REQUEST, "M_MISSING_PARAM", "give a password");
     let name = username.unwrap_or_else(|| random_text(12)).to_lowercase();
-    let (user, password) = (unused_user_id(api, &name).await?, password.ok_or_else(missing)?);
-    api.accounts.create(&user, &name, password).await?;
+    let user = match &registration.made {
+        Some(user) => user.clone(),
+        None => {
+            let user = unused_user_id(api, &name).await?;
+            api.accounts.create(&user, &name, password.ok_or_else(missing)?).await?;
+            registration.made.insert(user).clone()
+        }
+    };
+    api.accounts.table.acknowledge(&user).await?;
     tracing::info!(user, "registered");
     let mut response = register::v3::Response::new(id(&user)?);
     if inhibit_login != Some(true) {

@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use roomstate_event::{EventId, RoomId, json};
 use roomstate_federation::MatrixError;
-use roomstate_node::Draft;
+use roomstate_node::{Condition, Draft};
 use ruma::api::client::message::send_message_event;
 use ruma::api::client::redact::redact_event;
 use ruma::api::client::state::send_state_event;
@@ -48,8 +48,14 @@ pub(super) async fn set_state(
 ) -> Answer {
     let (api, room_id, event_type) =
         (&call.api, RoomId::from(request.room_id.as_str()), &call.path[1]);
-    let draft = checked_draft(&session.user, event_type, Some(request.state_key), &call.body)?;
-    api.require_joined(&session.user, &room_id).await?;
+    let mut draft = checked_draft(&session.user, event_type, Some(request.state_key), &call.body)?;
+    if event_type == MEMBER && draft.state_key.as_ref() == Some(&session.user) {
+        // The retry of a leave finds its user gone.
+        api.users.require_has_been_joined(&session.user, &room_id).await?;
+        draft.condition = Condition::WhileJoined;
+    } else {
+        api.require_joined(&session.user, &room_id).await?;
+    }
     if event_type == "m.room.canonical_alias" {
         check_canonical(api, Some(&room_id), &draft.content)?;
     }
@@ -71,7 +77,7 @@ pub(super) async fn send_state(
 async fn send_once(
     api: &Api,
     session: &Session,
-    (room_id, draft): (RoomId, Draft),
+    (room_id, mut draft): (RoomId, Draft),
     endpoint: &str,
     txn_id: &str,
 ) -> Answer {
@@ -83,7 +89,9 @@ async fn send_once(
             .and_then(json::string)
             .and_then(|it| it.parse().ok());
         let target = target.ok_or_else(|| MatrixError::not_found("there is no such event"))?;
-        api.reader(&session.user, &room_id).await?.require_may_redact(target).await?;
+        if api.reader(&session.user, &room_id).await?.sender_of(target).await? != session.user {
+            draft.condition = Condition::PowerToRedact;
+        }
     }
     let txn_id = api.transactions.begin(session, (&room_id, &draft), endpoint, txn_id)?;
     reply_json(json!({"event_id": api.host.send(room_id, draft, Some(txn_id)).await?}))
@@ -122,5 +130,11 @@ pub(super) fn checked_draft(
         }
         _ => {}
     }
-    Ok(Draft { sender: sender.into(), event_type: event_type.into(), state_key, content })
+    Ok(Draft {
+        sender: sender.into(),
+        event_type: event_type.into(),
+        state_key,
+        content,
+        condition: Condition::RulesAlone,
+    })
 }

@@ -92,6 +92,11 @@ impl Dialer {
             outcome = connect() => outcome?,
             Ok(stream) = again, if redials => stream,
         };
+        if !crate::descriptors::Reach::Own.covers(&stream) {
+            return Err(ClientError::Unreachable(
+                "this server has too few file descriptors".into(),
+            ));
+        }
         stream.set_nodelay(true)?;
         Ok((stream, address.ip()))
     }

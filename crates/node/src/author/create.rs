@@ -191,6 +191,7 @@ fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> 
         event_type: event_type.into(),
         state_key: Some(state_key.into()),
         content: content.to_string(),
+        condition: crate::Condition::RulesAlone,
     };
     state.into_iter().map(draft).collect()
 }

@@ -28,7 +28,7 @@ use crate::replicas::Replicas;
 use crate::rooms::{
     Act, Rooms, membership_of, remaining_without_us, require_current, until_current,
 };
-use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
+use crate::{Condition, Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// Makes, signs and saves the events of this server's users. Cheap to clone.
 #[derive(Clone)]
@@ -215,22 +215,6 @@ impl Author {
         Ok(refused)
     }
 
-    /// Sends a join that only changes a profile. One job finds the user joined and saves the event, so it
-    /// cannot undo a kick or a leave.
-    pub async fn send_profile(&self, room: &RoomHandle, join: Draft) -> Result<(), JobError> {
-        room.keys().certify_own_key().await.map_err(uncertified)?;
-        let save = move |room: &mut LiveRoom, signer: &mut Signer| {
-            room.require_serving()?;
-            match room.present().is_joined(&join.sender)? {
-                true => save_once(room, join, None, signer),
-                false => Err(JobError::forbidden("that user is not in the room")),
-            }
-        };
-        let event = self.run_signing(room, (Priority::Live, false), Need::Required, save).await?;
-        self.replicas.save_copies_with_past(&event).await?;
-        Ok(())
-    }
-
     /// Whether a request is a retry of one whose event is in our copy of the room.
     pub async fn is_retry(
         &self,
@@ -295,7 +279,7 @@ impl Author {
         let is_member_event = draft.event_type == "m.room.member";
         let priority = priority_of(&draft);
         let planner = match transaction.filter(|_| self.may_plan(&draft.event_type)) {
-            Some(transaction) => Some(self.planner(transaction).await),
+            Some(transaction) => Some(self.planner(transaction, draft.condition).await),
             None => None,
         };
         let (planner, find) =
@@ -354,18 +338,22 @@ impl Author {
     fn discard_plan_of(&self, event: &Pdu, transaction: Option<Transaction>) {
         if let Some(transaction) = transaction.filter(|_| self.may_plan(event.event_type())) {
             let author = self.clone();
-            let discard = async move { drop(author.planner(transaction).await.discard().await) };
+            let discard = async move {
+                drop(author.planner(transaction, Condition::RulesAlone).await.discard().await)
+            };
             self.rooms.context().stop.spawn(discard);
         }
     }
 }
 
+/// What an event says. To make it again for a request, use [`Planner::draft_of`], which keeps the condition.
 pub(crate) fn draft_of(event: &Pdu) -> Draft {
     Draft {
         sender: event.sender().into(),
         event_type: event.event_type().into(),
         state_key: event.state_key().map(Into::into),
         content: event.content().into(),
+        condition: Condition::RulesAlone,
     }
 }
 
@@ -446,8 +434,9 @@ fn admit(room: &mut LiveRoom, event: Pdu) -> Result<Pdu, JobError> {
     Ok(event)
 }
 
-/// The state event of an earlier request for the same change, if that is still in force. A request
-/// with a new transaction needs an event that carries it, or its retry could not be told after a lost disk.
+/// The entry that makes a draft needless: that of an earlier request for the same change, or one that its condition
+/// is content with. A request with a new transaction needs an event that carries it, or its retry
+/// could not be told after a lost disk.
 pub fn already_sent(
     room: &mut LiveRoom,
     draft: &Draft,
@@ -463,7 +452,31 @@ pub fn already_sent(
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()
         || u128::from(age_ms) < Timers::DEFAULT.author.state_retry.as_millis();
-    Ok((draft.is_met_by(&event) && stands).then_some(event))
+    let is_so = match draft.condition {
+        condition if !condition.is_already_so(&event) => {
+            stands && draft.is_met_by(&event) && had_same_purpose(room, condition, &event)?
+        }
+        // The state may show a join that something unmerged has ended.
+        Condition::Join => {
+            !room.present().has_merged(&id)? || room.present().is_joined(state_key)?
+        }
+        _ => true,
+    };
+    Ok(is_so.then_some(event))
+}
+
+fn had_same_purpose(
+    room: &mut LiveRoom,
+    condition: Condition,
+    equal: &Pdu,
+) -> Result<bool, JobError> {
+    if !condition.is_ambiguous() {
+        return Ok(true);
+    }
+    match room.present().require_condition(condition, equal, None) {
+        Err(JobError::Forbidden(_)) => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
 }
 
 /// The error for a key that the room's notaries have not signed. We make no event that the room's

@@ -26,7 +26,7 @@ use super::retries::{self, Transaction};
 use super::signer::{Signer, has_past};
 use super::{Author, admit, draft_of, save_once, sign_alone};
 use crate::policy_server::Need;
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, policy};
+use crate::{Condition, Draft, JobError, LiveRoom, Priority, RoomHandle, policy};
 
 /// How many earlier requests for its entry a plan names.
 const MAX_PREDECESSORS: usize = 64;
@@ -36,6 +36,7 @@ const MAX_PREDECESSORS: usize = 64;
 pub struct Planner {
     author: Author,
     transaction: Transaction,
+    condition: Condition,
     /// It goes with each write, which runs on even if the client hangs up.
     _turn: Arc<OwnedMutexGuard<()>>,
 }
@@ -97,12 +98,12 @@ impl Author {
         let (Some(transaction), _) = retries::identify(room_id, draft, txn_id)? else {
             return Ok(None);
         };
-        Ok(Some(self.planner(transaction).await))
+        Ok(Some(self.planner(transaction, draft.condition).await))
     }
 
-    pub(super) async fn planner(&self, transaction: Transaction) -> Planner {
+    pub(super) async fn planner(&self, transaction: Transaction, condition: Condition) -> Planner {
         let _turn = Arc::new(self.turns.take(transaction.digest()).await);
-        Planner { author: self.clone(), transaction, _turn }
+        Planner { author: self.clone(), transaction, condition, _turn }
     }
 }
 
@@ -154,7 +155,12 @@ impl Planner {
 
     /// What the first request has asked for, if it left a plan. A membership's way depends on that.
     pub async fn first_draft(&self, draft: Draft) -> Result<Draft, JobError> {
-        Ok(self.earlier().await?.map_or(draft, |plan| draft_of(&plan.event)))
+        Ok(self.earlier().await?.map_or(draft, |plan| self.draft_of(&plan.event)))
+    }
+
+    /// The draft of a planned event, with the request's condition.
+    pub(crate) fn draft_of(&self, planned: &Pdu) -> Draft {
+        Draft { condition: self.condition, ..draft_of(planned) }
     }
 
     /// Saves the plan of an event that is to be handed to another server. Only one that `is_new`
@@ -285,7 +291,7 @@ impl Planner {
         if let Some(event) = retries::event_of(room, transaction)? {
             return Ok(Some(event));
         }
-        require_still_allowed(room, &event)?;
+        require_still_allowed(room, &event, self.draft_of(&event))?;
         if would_undo(room, &event)? {
             return Ok(None);
         }
@@ -335,7 +341,7 @@ impl Planner {
         // A resident's event leaves only once replicas have its past. If that is lost, it never has.
         if let Some(plan) = earlier.filter(|plan| plan.is_void || has_past(plan)) {
             let event = self.follow(&plan)?;
-            require_still_allowed(room, &event)?;
+            require_still_allowed(room, &event, self.draft_of(&event))?;
             return match would_undo(room, &event)? {
                 true => Err(Plan::overtaken()),
                 false => Ok(Some((event, false))),
@@ -484,10 +490,11 @@ fn predecessors_of(records: &mut Database, key: &[u8], event: &Pdu) -> io::Resul
 
 /// The room moves on while a plan is being saved. What allows the event may also be on a far branch,
 /// which only drafting looks at.
-fn require_still_allowed(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
+fn require_still_allowed(room: &mut LiveRoom, event: &Pdu, draft: Draft) -> Result<(), JobError> {
     room.require_serving()?;
     match room.present().check(event) {
-        Err(JobError::Forbidden(_)) => room.present().draft(draft_of(event)).map(drop),
+        Ok(()) if draft.condition == Condition::RulesAlone => Ok(()),
+        Ok(()) | Err(JobError::Forbidden(_)) => room.present().draft(draft).map(drop),
         outcome => outcome,
     }
 }

@@ -107,7 +107,7 @@ pub(crate) fn marked(unsigned: Pdu, transaction: Option<Transaction>) -> Result<
 /// The hash of a request without a transaction. A state event needs none, since the state shows
 /// whether it was sent.
 pub(crate) fn request_of(room_id: &RoomId, draft: &Draft) -> Option<Digest> {
-    let Draft { sender, event_type, state_key, content } = draft;
+    let Draft { sender, event_type, state_key, content, .. } = draft;
     state_key.is_none().then(|| digest(&([room_id.as_str(), sender, event_type], content)))
 }
 

@@ -9,12 +9,14 @@ use roomstate_event::{Pdu, SigningKey};
 
 use super::overtaken::{SUPERSEDED, is_superseded, would_undo};
 use super::{Author, admit, sign_alone};
-use crate::policy_server::{MAX_SIGNINGS, Need, PolicyServer};
+use crate::policy_server::{MAX_SIGNINGS, Need, OUTPACED, PolicyServer};
+use crate::rooms::restricts;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, policy};
 
 /// Signs and admits the events of one job.
 pub(super) struct Signer {
     key: Arc<SigningKey>,
+    need: Need,
     /// How often the policy server may still be asked.
     signings_left: usize,
     /// The event of the job's last run, back from the policy server.
@@ -34,7 +36,8 @@ impl Author {
         job: impl FnOnce(&mut LiveRoom, &mut Signer) -> Result<T, JobError> + Clone + Send + 'static,
     ) -> Result<T, JobError> {
         let key = self.key.clone();
-        let mut signer = Signer { key, signings_left: MAX_SIGNINGS, returned: None, wanted: None };
+        let mut signer =
+            Signer { key, need, signings_left: MAX_SIGNINGS, returned: None, wanted: None };
         loop {
             let (job, is_admitted) = (job.clone(), is_admitted || signer.returned.is_some());
             let job = move |room: &mut LiveRoom| {
@@ -69,8 +72,12 @@ impl Signer {
             }
         }
         let event = sign_alone(unsigned, &self.key)?;
-        match policy::server_for(room, &event)?.filter(|_| self.signings_left > 0) {
+        match policy::server_for(room, &event)? {
             None => admit(room, event),
+            Some(_) if self.signings_left == 0 => match self.need {
+                Need::Required if !restricts(&event) => Err(JobError::unavailable(OUTPACED)),
+                _ => admit(room, event),
+            },
             Some(server) => {
                 self.wanted = Some((server, event));
                 Err(JobError::unavailable("the policy server has yet to sign the event"))

@@ -125,28 +125,28 @@ impl Download<'_> {
         mut observe: impl FnMut(&Bytes),
     ) -> Result<Verified, Failure> {
         let mut response = in_bulk(request, MAX_BYTES).send().await.map_err(failure)?;
-        let (pieces, received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
+        let (pieces, mut received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
         let keys = self.parts.keys.keyring().keys().clone();
         let (at, create) = (self.at.clone(), Some(self.create.id()));
         let (memory, check, is_kept) =
             (self.parts.history_memory.clone(), check.clone(), self.is_kept);
-        let checking = crate::blocking::consume(received, move |received| {
+        let checking = crate::blocking::compute(async move {
             let event_keys = event_keys.as_ref();
             let trust = Trust { create, event_keys, ..Trust::new(&at, &keys) };
             let mut verifier = Verifier::on(trust, crate::blocking::verifier_threads());
-            crate::blocking::in_own_pool(|| {
-                let mut bytes = 0;
-                for piece in received.take_while(|_| !check.is_cancelled()) {
-                    verifier.feed(&piece)?;
-                    bytes += if is_kept { piece.len() } else { 0 };
-                    memory.note(&check, bytes + verifier.memory_bytes());
-                }
-                match check.is_cancelled() {
-                    true => Err(Invalid::TooCostly),
-                    false => verifier.finish_unless(|| check.is_cancelled()),
-                }
-            })
+            let mut bytes = 0;
+            while let Some(piece) = received.recv().await.filter(|_| !check.is_cancelled()) {
+                verifier.feed(&piece)?;
+                bytes += if is_kept { piece.len() } else { 0 };
+                memory.note(&check, bytes + verifier.memory_bytes());
+            }
+            match check.is_cancelled() {
+                true => Err(Invalid::TooCostly),
+                false => verifier.finish_unless(|| check.is_cancelled()),
+            }
         });
+        // It ends by itself once the pieces do, and so frees its memory off the network's threads.
+        let checking = tokio::spawn(checking);
         while let Some(piece) = response.chunk().await.map_err(failure)? {
             observe(&piece);
             if pieces.send(piece).await.is_err() {
@@ -154,7 +154,7 @@ impl Download<'_> {
             }
         }
         drop(pieces);
-        match checking.await.map_err(|_| invalid("it cannot be checked"))? {
+        match checking.await.ok().flatten().ok_or_else(|| invalid("it cannot be checked"))? {
             Ok(verified) => Ok(verified),
             Err(
                 Invalid::Authorship(_, SignatureError::UnknownKey { server, .. })

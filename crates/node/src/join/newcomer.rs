@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{self, failure};
 use super::parts::Parts;
+use super::returning::LeftBehind;
 use super::verified::{Passed, VerifiedJoin, invalid};
 use super::{history, saved};
 use crate::JobError;
@@ -34,6 +35,7 @@ struct JoinContext {
     parts: Parts,
     room_id: RoomId,
     user: String,
+    left: LeftBehind,
     holders: Holders,
     /// From how many entries on the room's notaries may be the witnesses, if at all.
     notaries_from_entries: Option<u64>,
@@ -71,7 +73,7 @@ struct Driver {
 /// Runs stage 1, and tells `on_witnesses` whenever it turns to some. The outer error is this server's own failure.
 pub(super) async fn run(
     parts: &Parts,
-    (room_id, user): (&RoomId, &str),
+    (room_id, user, left): (&RoomId, &str, LeftBehind),
     contacts: Vec<ServerName>,
     holders: Holders,
     notaries_from_entries: Option<u64>,
@@ -99,6 +101,7 @@ pub(super) async fn run(
         parts,
         room_id,
         user,
+        left,
         holders,
         notaries_from_entries,
         stapled,
@@ -245,7 +248,8 @@ impl JoinContext {
 
     async fn template(self: Arc<Self>, server: ServerName, query: TemplateQuery) -> Input {
         let subject = ("join", &self.room_id, &*self.user);
-        let response = client::ask_for_template(&self.parts.client, &server, subject, &query).await;
+        let response =
+            self.left.ask_for_template(&self.parts.client, &server, subject, &query).await;
         let template = response.map_err(failure).and_then(|response| {
             let content = r#"{"membership":"join"}"#;
             let mut template =

@@ -97,7 +97,8 @@ impl NewJoin {
         let Self { join, user, request, earlier, .. } = self;
         let parts = &joins.parts;
         let contacts = request.via.clone();
-        let subject = (&join.room_id, user.as_str());
+        let left = super::LeftBehind::by(user, &joins.rooms, &join.room_id).await?;
+        let subject = (&join.room_id, user.as_str(), left);
         let settings = &joins.rooms.context().settings.witnesses;
         let distrusts_notaries =
             earlier.as_ref().and_then(|it| it.saved()).is_some_and(|it| it.distrusts_notaries);

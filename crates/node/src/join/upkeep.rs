@@ -124,6 +124,20 @@ pub(super) async fn check_membership(
     Ok(())
 }
 
+/// Refuses if our copy of the room shows that a join, which another server has just taken, has lost at its merge.
+pub async fn require_join_holds(room: &crate::RoomHandle, join: Pdu) -> Result<(), JobError> {
+    let look = move |room: &mut LiveRoom| {
+        let can_tell = room.require_serving().is_ok() && room.position(&join.id()).is_some();
+        match can_tell.then(|| loss_of_membership(room, &join)).transpose()?.flatten() {
+            Some((_, reason)) => Err(JobError::unavailable(format!(
+                "the join has crossed a change that its contact lacked, and has not held: {reason}"
+            ))),
+            None => Ok(()),
+        }
+    };
+    room.run_admitted(Priority::Join, look).await
+}
+
 /// How the user of a join has come to be out of the room, unless that user is in it.
 pub(crate) fn loss_of_membership(
     room: &mut LiveRoom,

@@ -12,9 +12,7 @@ use tokio::sync::MutexGuard;
 use super::sending::Made;
 use super::{Member, MemberError, Proven, View};
 use crate::JobError;
-use crate::author::{
-    Elsewhere, Plan, Planner, SUPERSEDED, can_be_superseded, draft_of, supersedes,
-};
+use crate::author::{Elsewhere, Plan, Planner, SUPERSEDED, can_be_superseded, supersedes};
 use crate::rooms::restricts;
 use crate::rooms::{Levels, membership_of};
 
@@ -53,7 +51,7 @@ impl Member {
         before: &View,
     ) -> Result<Option<Made>, MemberError> {
         let mark = Some(planner.transaction());
-        let made = self.make(draft_of(void), mark, true).await?;
+        let made = self.make(planner.draft_of(void), mark, true).await?;
         // Only now does the view have all that the new event descends from.
         if can_be_superseded(void) && self.is_superseded(void, before).await? {
             return Ok(None);
@@ -136,7 +134,7 @@ impl Member {
         let Some(plan) = planner.earlier().await.map_err(refusal)? else { return Ok(None) };
         let event = planner.follow(&plan).map_err(refusal)?;
         // The witnesses check that only while no later event cites it.
-        self.build(draft_of(&event), None, true).await?;
+        self.build(planner.draft_of(&event), None, true).await?;
         self.require_parents(&event).await?;
         save(Some(planner), &event, false).await?;
         drop(self.turn_with_empty_outbox().await?);

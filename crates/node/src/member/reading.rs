@@ -5,14 +5,12 @@ use std::ops::Range;
 
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::Reach;
 use tokio::time::timeout;
 
 use super::entries::{Entry, entry_at, entry_of};
 use super::progress::Part;
 use super::timeline::as_clients_see_it;
 use super::{Cursor, Ending, Member, MemberError, TIMERS, View};
-use crate::rooms::Levels;
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
 
 /// How far a member has followed its room at one moment.
@@ -162,11 +160,6 @@ impl Member {
     /// This server's name.
     pub fn own_name(&self) -> &str {
         self.services.client.signing_key().server()
-    }
-
-    /// Whether these power levels let a user redact other users' events.
-    pub fn may_redact_others(&self, levels: Option<&Pdu>, user: &str) -> bool {
-        Levels { levels, create: &self.create }.reach(user) == Reach::Anybody
     }
 }
 

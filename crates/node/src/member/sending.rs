@@ -14,7 +14,7 @@ use super::{Inner, Member, MemberError, TIMERS, View, transactions};
 use crate::Draft;
 use crate::author::retries::{self, Transaction};
 use crate::author::{Planner, SUPERSEDED, can_be_superseded, sign_alone};
-use crate::policy_server::{MAX_SIGNINGS, Need};
+use crate::policy_server::{MAX_SIGNINGS, Need, OUTPACED};
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
@@ -119,6 +119,7 @@ impl Member {
             };
             self.enqueue(event, transaction).await.map(Made::New)
         };
+        self.until_fit_for(&draft).await?;
         let mut made = attempt(false).await?;
         if let Made::InForce(event) = &made {
             self.until_sure_it_stands(event, asked_at).await?;
@@ -192,6 +193,9 @@ impl Member {
                 return Err(MemberError::Forbidden(SUPERSEDED.into()));
             }
         }
+        if need == Need::Required && !draft.restricts() {
+            return Err(MemberError::unanswered(OUTPACED));
+        }
         Ok(Box::pin(self.build(draft, mark, is_sure)).await?.0)
     }
 
@@ -208,10 +212,10 @@ impl Member {
 
         let mut entries = self.entries_for(&sketch, &view).await?;
         let unmerged_join = self.restore_join(sketch.sender(), &mut entries);
-        if let Some(in_force) = entries.iter().find(|it| draft.is_met_by(it))
-            && (!is_sure || mark.is_none())
+        if (!is_sure || mark.is_none())
+            && let Some(in_force) = Box::pin(self.entry_that_answers(&draft, &entries)).await?
         {
-            return Ok((Made::InForce(in_force.clone()), view));
+            return Ok((Made::InForce(in_force), view));
         }
         let auth_events = match check_with(&sketch, &self.create, &entries) {
             Ok(auth_events) => auth_events,
@@ -230,9 +234,11 @@ impl Member {
             parents.extend(heads);
         }
         let depth = own_last.map(Pdu::depth).max(Some(progress.depth));
+        let condition = draft.condition;
         let template = Template { auth_events, ..draft.on(self.room_id(), parents, depth) };
-        crate::rooms::excuse_own_events(&self.services.context, self.room_id());
         let unsigned = retries::marked(template.build_for_sending(version)?, mark)?;
+        Box::pin(self.require_wanted(&unsigned, condition, &entries)).await?;
+        crate::rooms::excuse_own_events(&self.services.context, self.room_id());
         Ok((Made::New(sign_alone(unsigned, self.services.client.signing_key())?), view))
     }
 

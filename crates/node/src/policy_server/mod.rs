@@ -13,8 +13,10 @@ pub(crate) use self::requests::{Approval, Need, PolicyRequests, Question};
 /// The types of the entry that names a policy server. Synapse takes the second if a room lacks the first.
 pub(crate) const POLICY_TYPES: [&str; 2] = ["m.room.policy", "org.matrix.msc4284.policy"];
 /// How often the policy server is asked about one draft. If each signed event is overtaken meanwhile, the
-/// next goes without the signature, so that a busy room can hold up no ban.
+/// request is refused. Only a restriction then goes without the signature, so that a busy room can hold up no ban.
 pub(crate) const MAX_SIGNINGS: usize = 2;
+pub(crate) const OUTPACED: &str =
+    "the room has changed each time that its policy server signed the event";
 /// The field of `unsigned` by which a contact says that a room has a policy entry. Nothing proves it.
 const HINT: &str = "org.roomstate.has_policy";
 

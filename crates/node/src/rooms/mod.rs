@@ -84,7 +84,8 @@ pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_out};
 pub use self::own_place::{remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
-pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
+pub(crate) use self::present::{ACL, Unwanted, require_harmless};
+pub use self::present::{Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
 pub(crate) use self::stuck::Lacked;
 pub use self::stuck::{is_stuck, require_not_stuck};
@@ -92,7 +93,6 @@ pub use self::template_jobs::run_unless_stuck;
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 
-pub use self::redactions::may_redact_others;
 pub(crate) use self::redactions::{
     limiting_removals, precede_first_loss, reach_now, reaches_under,
 };
@@ -372,6 +372,9 @@ impl Rooms {
 
     /// Stops the server after a failed write.
     fn fail(&self, room_id: &RoomId, error: &std::io::Error) -> JobError {
+        if handle::lacks_descriptors(&self.context, error) {
+            return handle::too_few_descriptors();
+        }
         self.context.stop.fail(format!("room {room_id}: {error}"));
         JobError::unavailable("the server is stopping")
     }

@@ -149,16 +149,6 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
     Ok(())
 }
 
-/// Whether a state's power levels let a user redact other users' events.
-pub fn may_redact_others(
-    room: &mut LiveRoom,
-    state: StateId,
-    user: &str,
-) -> Result<bool, JobError> {
-    let (levels, create) = (room.setting(state, POWER_LEVELS)?, room.event_at(Position::FIRST)?);
-    Ok(Levels { levels: levels.as_ref(), create: &create }.reach(user) == Reach::Anybody)
-}
-
 /// How far a redaction would reach if its sender wrote it again now, but no further than it could then.
 pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach, JobError> {
     let (redaction, create) = (room.event_at(position)?, room.event_at(Position::FIRST)?);

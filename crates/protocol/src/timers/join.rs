@@ -13,6 +13,8 @@ timers! {
     join_retry: RangeInclusive<Duration> = millis(150)..=secs(1),
     /// One request of a join may take this long.
     join_request: Duration = secs(8),
+    /// A user who has just left waits this long for a template that knows of the leave.
+    leave_arrives: Duration = secs(5),
     /// A join fails if it is not verified after this long, unless a history is being checked.
     join_deadline: Duration = secs(30),
     /// If most contacts speak only Matrix, the others get this long before the join is made in that way.

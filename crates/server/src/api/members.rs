@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use roomstate_event::{RoomId, ServerName, json};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, Invite, MEMBER};
-use roomstate_node::{AuthorError, Draft};
+use roomstate_node::{AuthorError, Condition, Draft};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
@@ -85,7 +85,13 @@ pub(super) async fn change(
     let content: Map<_, _> =
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
     let content = Value::Object(content).to_string();
-    let draft = Draft { sender, event_type: MEMBER.into(), state_key: Some(user_id), content };
+    let draft = Draft {
+        sender,
+        event_type: MEMBER.into(),
+        state_key: Some(user_id),
+        content,
+        condition: Condition::RulesAlone,
+    };
     change_to(&server, &room_id, draft, via, txn_id.as_deref(), renew_bans).await
 }
 

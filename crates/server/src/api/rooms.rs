@@ -282,7 +282,13 @@ pub(super) async fn send(
 ) -> Result<Json<Sent>, MatrixError> {
     let SendEvent { sender, event_type, state_key, content, txn_id, renew_bans } =
         json_body(body).await?;
-    let draft = Draft { sender, event_type, state_key, content: content.get().into() };
+    let draft = Draft {
+        sender,
+        event_type,
+        state_key,
+        content: content.get().into(),
+        condition: roomstate_node::Condition::RulesAlone,
+    };
     send_draft(&server, &room_id, draft, txn_id.as_deref(), renew_bans).await
 }
 

@@ -9,9 +9,9 @@ use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 use roomstate_matrix::{Change, Invite, MEMBER, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
-use roomstate_node::member::{Member, MemberError};
+use roomstate_node::member::Member;
 use roomstate_node::rooms::remaining_without_us;
-use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
+use roomstate_node::{Condition, Draft, JobError, NewRoom, Priority, RoomHandle, errors};
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 
@@ -117,10 +117,6 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
-    fn send_profile(&self, room_id: RoomId, join: Draft) -> Outcome<()> {
-        self.with_server(async move |server| send_profile(&server, &room_id, join).await)
-    }
-
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis> {
         // The display name follows the join, also if the client has hung up.
         self.with_server(|server| errors::detached(join(server, room_id, draft, via)))
@@ -167,18 +163,6 @@ async fn until_in_force(server: &Server, room_id: &RoomId, sender: &str) {
     if let Some(member) = server.members.taking_part(room_id) {
         member.until_events_are_fed(sender).await;
     }
-}
-
-async fn send_profile(server: &Server, room_id: &RoomId, join: Draft) -> Result<(), MatrixError> {
-    if let Some(member) = server.members.in_charge(room_id) {
-        match member.send_profile(join.clone()).await {
-            Err(MemberError::Resident) => {}
-            sent => return Ok(sent?),
-        }
-    }
-    let room = server.room(room_id)?;
-    room.wait_briefly_until_serving().await;
-    Ok(server.author().send_profile(&room, join).await?)
 }
 
 fn basis_of(server: &Server, room_id: &RoomId) -> JoinBasis {
@@ -299,9 +283,16 @@ async fn join_as_newcomer(
             fetch_limit::require_not_too_large(&server, &room_id).await?;
             return Err(MatrixError::forbidden(reason));
         }
+        let saved = server.joins.get(&room_id).ok().and_then(|it| it.saved());
+        if let Some(saved) = saved.filter(|it| !is_member && it.status.user == draft.sender)
+            && let Some(room) = server.rooms.get(&room_id)
+        {
+            roomstate_node::join::require_join_holds(&room, saved.events()?.0).await?;
+        }
         // The verified join is signed before anything of the room is known, and has no display name.
         if roomstate_event::json::get(&draft.content, "displayname").is_some() {
-            let _ = send_profile(&server, &room_id, draft).await;
+            let profile = Draft { condition: Condition::WhileJoined, ..draft };
+            let _ = send_event(&server, &room_id, profile, None, false).await;
         }
         Ok(())
     });

@@ -161,8 +161,6 @@ pub(crate) trait View: Send {
     /// The entries in a slice, and what is left of it if they are too large.
     async fn read(&mut self, extent: &Extent, slice: Slice) -> Result<(Vec<Found>, Vec<Slice>)>;
 
-    async fn may_redact_others(&mut self, extent: &Extent, user: &str) -> Result<bool>;
-
     /// What an invite tells of the room, ending with that invite.
     async fn preview(&mut self, invite: EventId) -> Result<Vec<Stripped>>;
 }

@@ -461,11 +461,6 @@ impl View for MemberView<'_> {
         Ok((self.found(events.into_iter().map(|it| (it, 0)).collect()).await?, Vec::new()))
     }
 
-    async fn may_redact_others(&mut self, extent: &Extent, user: &str) -> Result<bool> {
-        let levels = self.entries(extent, &[("m.room.power_levels".into(), String::new())]).await?;
-        Ok(self.member.may_redact_others(levels.values().next(), user))
-    }
-
     async fn preview(&mut self, invite: EventId) -> Result<Vec<Stripped>> {
         preview_on_member(self.member, invite).await
     }

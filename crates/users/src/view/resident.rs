@@ -8,7 +8,6 @@ use async_trait::async_trait;
 use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_matrix::{MEMBER, Stripped, preview_for};
 use roomstate_node::member::{Ending, Member};
-use roomstate_node::rooms::may_redact_others;
 use roomstate_node::timeline::{Token, fingerprint, judge_between};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::{Membership, Position, StateId};
@@ -383,11 +382,6 @@ impl View for ResidentView<'_> {
             found.push(self.found(event, position)?);
         }
         Ok((found, Vec::new()))
-    }
-
-    async fn may_redact_others(&mut self, extent: &Extent, user: &str) -> Result<bool> {
-        let state = self.state(extent)?;
-        may_redact_others(self.room, state, user)
     }
 
     async fn preview(&mut self, invite: EventId) -> Result<Vec<Stripped>> {

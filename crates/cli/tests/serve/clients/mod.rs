@@ -9,6 +9,7 @@ mod privacy;
 mod rooms;
 mod site;
 mod syncing;
+mod writing;
 
 use std::collections::BTreeMap;
 

@@ -41,6 +41,7 @@ impl Change {
     /// The event by which a user makes this change.
     pub fn draft(self, user: &str) -> Draft {
         Draft {
+            condition: crate::Condition::RulesAlone,
             sender: user.into(),
             event_type: "m.room.member".into(),
             state_key: Some(user.into()),

@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use self::committer::Committer;
 use self::holds::{Hold, Holds};
 pub use self::holds::{idle, idle_if};
-pub(super) use self::open_rooms::{OpenRooms, Urgency};
+pub(super) use self::open_rooms::{OpenRooms, Urgency, lacks_descriptors, too_few_descriptors};
 use self::phase::{Phase, Unloading};
 use super::commits::{CommitLog, Commits};
 use super::idle_note::Stored;

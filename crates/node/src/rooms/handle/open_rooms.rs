@@ -6,6 +6,8 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
+use roomstate_federation::descriptors::{self, Reach};
+use roomstate_store::{is_damage, is_unreadable};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -48,7 +50,7 @@ pub(in crate::rooms) enum Urgency {
 
 impl OpenRooms {
     pub fn new() -> Self {
-        let most = descriptor_limit() / 4 * 3 / DESCRIPTORS_PER_ROOM;
+        let most = descriptors::limit() / 4 * 3 / DESCRIPTORS_PER_ROOM;
         Self { most, state: Mutex::default(), has_due: Notify::new() }
     }
 
@@ -126,7 +128,7 @@ impl OpenRooms {
     }
 }
 
-fn too_few_descriptors() -> JobError {
+pub(in crate::rooms) fn too_few_descriptors() -> JobError {
     JobError::overloaded(
         "this server has too few file descriptors to open another room: raise its limit on open files",
     )
@@ -137,15 +139,18 @@ fn unheld(room: &Weak<Shared>) -> Option<RoomHandle> {
 }
 
 /// Connections may have taken what the rooms have left.
-pub(super) fn has_spare_descriptors(context: &Context) -> bool {
+fn has_spare_descriptors(context: &Context) -> bool {
     let Ok(folder) = File::open(&context.settings.data) else { return !cfg!(unix) };
-    (0..DESCRIPTORS_TO_OPEN).map(|_| folder.try_clone()).collect::<Result<Vec<_>, _>>().is_ok()
+    let spare = |_| folder.try_clone().ok().filter(|it| Reach::Own.covers(it));
+    (0..DESCRIPTORS_TO_OPEN).map(spare).collect::<Option<Vec<_>>>().is_some()
 }
 
-fn descriptor_limit() -> usize {
-    #[cfg(unix)]
-    if let Ok((limit, _)) = rlimit::Resource::NOFILE.get() {
-        return limit.try_into().unwrap_or(usize::MAX);
-    }
-    usize::MAX
+/// Whether a file has failed for want of a descriptor, which says nothing about the disk. SQLite does not say why
+/// it cannot open one.
+pub(in crate::rooms) fn lacks_descriptors(context: &Context, error: &std::io::Error) -> bool {
+    descriptors::are_lacking(error)
+        || error.raw_os_error().is_none()
+            && !is_damage(error)
+            && !is_unreadable(error)
+            && !has_spare_descriptors(context)
 }

@@ -11,7 +11,7 @@ use roomstate_room::{FalseTop, Position, RoomError};
 use roomstate_store::{Cause, is_damage, is_unreadable, list_event_ids};
 
 use super::committer::{self, Group};
-use super::open_rooms::has_spare_descriptors;
+use super::open_rooms::lacks_descriptors;
 use super::{Job, Loaded, RoomHandle, Shared};
 use crate::pace::Pace;
 use crate::rooms::live::door::withdraw_if_asked;
@@ -73,7 +73,7 @@ fn work_at(handle: &RoomHandle, pace: Pace) -> ControlFlow<()> {
         }
         if has_failed {
             match outcome.ok().and_then(Result::err) {
-                Some(error) if is_loading && lacks_descriptors(shared, &error) => {
+                Some(error) if is_loading && lacks_descriptors(&shared.context, &error) => {
                     tracing::warn!(room = shared.room_id.as_str(), %error, "cannot open a room yet");
                     handle.put_off_loading();
                 }
@@ -181,13 +181,6 @@ fn load_for(shared: &Shared, job: &Job) -> io::Result<Loaded> {
     }
     let before = *shared.summary.borrow();
     Ok(Loaded { room, replies: Vec::new(), began: Instant::now(), before })
-}
-
-/// SQLite does not say why it cannot open a file.
-fn lacks_descriptors(shared: &Shared, error: &io::Error) -> bool {
-    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
-    error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
-        || !is_damage(error) && !is_unreadable(error) && !has_spare_descriptors(&shared.context)
 }
 
 fn load(shared: &Shared) -> io::Result<LiveRoom> {

@@ -4,6 +4,7 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, json, server_of};
 use roomstate_federation::{now, now_ms};
 use roomstate_room::{Position, StateId, is_restriction};
 
+use super::condition::{Condition, Unwanted, require_harmless};
 use super::{Joiner, Present, held};
 use crate::JobError;
 use crate::rooms::levels::Levels;
@@ -22,6 +23,17 @@ pub struct Draft {
     pub state_key: Option<String>,
     /// A JSON object.
     pub content: String,
+    /// What must hold where the event is made.
+    pub condition: Condition,
+}
+
+impl From<Unwanted> for JobError {
+    fn from(unwanted: Unwanted) -> Self {
+        match unwanted {
+            Unwanted::Forbidden(reason) => Self::Forbidden(reason),
+            Unwanted::Invalid(reason) => Self::invalid(reason),
+        }
+    }
 }
 
 impl Draft {
@@ -32,7 +44,7 @@ impl Draft {
         prev_events: Vec<EventId>,
         depth: Option<u64>,
     ) -> Template {
-        let Self { sender, event_type, state_key, content } = self;
+        let Self { sender, event_type, state_key, content, .. } = self;
         Template {
             room_id: room_id.into(),
             sender,
@@ -83,6 +95,40 @@ impl Draft {
 impl Present<'_> {
     /// The unsigned event for a draft, or 403 if it is not allowed.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
+        let condition = draft.condition;
+        let event = self.draft_by_the_rules(draft)?;
+        // A restriction that no slot was left for counts as well.
+        let unmerged = match condition {
+            Condition::RulesAlone => None,
+            _ => self.unmerged_restriction_under(&event)?,
+        };
+        self.require_condition(condition, &event, None)?;
+        unmerged
+            .into_iter()
+            .try_for_each(|it| self.require_condition(condition, &event, Some(it)))?;
+        let redacted = event.redacts().map(|id| self.room.event(&id)).transpose()?.flatten();
+        require_harmless(&event, redacted.as_ref())?;
+        Ok(event)
+    }
+
+    /// Refuses unless an event meets a condition by the entries that it cites, with a `newer` one in place of its like.
+    pub(crate) fn require_condition(
+        &mut self,
+        condition: Condition,
+        event: &Pdu,
+        newer: Option<Position>,
+    ) -> Result<(), JobError> {
+        if condition == Condition::RulesAlone {
+            return Ok(());
+        }
+        let mut cited = Vec::from_iter(newer.map(|it| self.room.event_at(it)).transpose()?);
+        for id in event.auth_events() {
+            cited.push(held(self.room, id)?);
+        }
+        Ok(condition.require(event, &cited, &self.room.event_at(Position::FIRST)?)?)
+    }
+
+    fn draft_by_the_rules(&mut self, draft: Draft) -> Result<Pdu, JobError> {
         let parents = self.parents_for_event()?;
         let is_ours = server_of(&draft.sender) == Some(&self.context.settings.name);
         let lacks_something =
@@ -204,7 +250,13 @@ mod tests {
             for (event, expected) in opening().into_iter().zip([false, true]).chain(cases) {
                 let id = append(room, &key, event.clone());
                 let Template { sender, event_type, state_key, content, .. } = event;
-                let draft = Draft { sender, event_type, state_key, content };
+                let draft = Draft {
+                    sender,
+                    event_type,
+                    state_key,
+                    content,
+                    condition: Condition::RulesAlone,
+                };
                 let is_effect = room.effect_at(room.end().back(1)) == Effect::Restricts;
                 let found = [is_effect, restricts(&room.held(&id)?), draft.restricts()];
                 assert_eq!(found, [expected; 3], "{draft:?}");

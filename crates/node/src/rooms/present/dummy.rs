@@ -17,7 +17,13 @@ impl Draft {
     /// messages, but it undoes a concurrent kick or leave.
     pub fn dummy(sender: String) -> Self {
         let event_type = "org.matrix.dummy_event".into();
-        Self { sender, event_type, state_key: None, content: "{}".into() }
+        Self {
+            sender,
+            event_type,
+            state_key: None,
+            content: "{}".into(),
+            condition: super::Condition::RulesAlone,
+        }
     }
 
     pub(crate) fn is_dummy(&self) -> bool {

@@ -6,6 +6,7 @@
 
 mod access;
 pub(super) mod acl;
+mod condition;
 mod draft;
 mod dummy;
 mod evasion;
@@ -35,6 +36,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::access::Access;
+pub use self::condition::Condition;
+pub(crate) use self::condition::{ACL, Unwanted, require_harmless};
 pub use self::draft::Draft;
 use self::graph::{LastReplay, RoomGraph};
 pub use self::losses::{StateReset, UndoneEntry};

@@ -60,6 +60,7 @@ impl Templates {
     /// needs parents of its own.
     pub fn of(room: &mut LiveRoom, joiner: Joiner, requests: Arc<Mutex<Requests>>) -> Option<Self> {
         let stranger = Draft {
+            condition: crate::Condition::RulesAlone,
             sender: format!("@_:{:032x}.invalid", rand::random::<u128>()),
             event_type: "m.room.member".into(),
             state_key: None,

@@ -41,7 +41,13 @@ async fn a_stranger_gets_the_template_that_a_job_would_make() {
         commit(&room, &key, events).await;
         let published = template(&room).unwrap();
         let Template { sender, event_type, state_key, content, .. } = membership(USER, "join");
-        let join = Draft { sender, event_type, state_key, content };
+        let join = Draft {
+            sender,
+            event_type,
+            state_key,
+            content,
+            condition: crate::Condition::RulesAlone,
+        };
         let made = room.run(Priority::Join, |room| room.present().template(JOINER, join));
         let [published, made] = [published, made.await.unwrap()].map(|it| {
             roomstate_event::json::without_members(&it.to_json(), &["hashes", "origin_server_ts"])

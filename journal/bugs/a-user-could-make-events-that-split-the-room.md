@@ -1,0 +1,13 @@
+# A user could make events that split the room for good
+
+**How it showed.** A moderator redacted the ACL. We kept it whole, and Synapse stripped it to one that denies all servers. An ACL with `deny` and no `allow` got 200, and its repair never reached anybody. After a redaction of the power levels of a version 10 room, Synapse let in a user whose invite we rejected.
+
+**Found by.** A model that tried other projects' bug reports and real clients.
+
+**Cause.** Only the authorisation rules were checked. Synapse also refuses to make some events that they allow.
+
+**Fix.** `require_harmless` runs wherever an event is made, also for the local API and a room's first events. It refuses an ACL that denies this server, a tombstone that names its own room, and the redaction of a create event or an ACL, as Synapse does. It also refuses to redact the power levels in force if that would lower the level for invites. Synapse's other guards concern the form of messages, relations and retention, and split no room.
+
+**Test.** The table in `rooms/present/condition.rs`, `clients::writing::each_write_is_judged_by_what_it_cites_on_a_resident` and `…_on_a_member`, and the scenarios `redacted-acl-shuts-nobody-out`, `acl-without-allow-can-be-mended` and `redacted-power-levels-split-no-room`.
+
+**Cost.** A member asks a resident for the ACL before it redacts an event that it has not stored. A user of Synapse can still redact the power levels, and the two then differ until somebody sends them again.
