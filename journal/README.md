@@ -199,6 +199,28 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A kick beside a ban lifted that ban](bugs/a-kick-beside-a-ban-lifted-it.md).
 - [A message of 44 KB in Russian was refused as too large](bugs/a-long-escaped-message-was-refused.md).
 - [The retry of a refused write got a final answer from one disk](bugs/a-retry-was-answered-from-one-disk.md).
+- [An acknowledged message stayed with a banned witness, and was offered to no other](bugs/a-banned-witness-kept-a-member-s-event.md).
+- [A member with a full timeline never became a resident while its room was busy](bugs/a-busy-room-kept-a-member-from-becoming-a-resident.md).
+- [A join that went on after a crash said `verified`, although its user had been kicked meanwhile](bugs/a-continued-join-was-verified-after-a-kick.md).
+- [A room's creator could not accept an invite back by a join](bugs/a-creator-could-not-accept-an-invite.md).
+- [A member that caught up hid a goodbye for good, which every resident showed](bugs/a-frame-with-a-hole-hid-a-goodbye.md).
+- [A handover skipped messages after a lost join, and repeated one from another side, without `limited`](bugs/a-handover-skipped-or-repeated-messages.md).
+- [A resident answered a kicked user's join with 200, and made none](bugs/a-join-after-a-kick-was-never-made.md).
+- [A room that had just been joined was gone after one lost disk, while its join said `resident`](bugs/a-join-s-record-outlasted-its-room.md).
+- [After a long partition, a true join's users were told with 403 that it was wrong](bugs/a-lost-join-was-called-wrong.md).
+- [A member answered a change of state with an old event, and the change was never made](bugs/a-member-answered-a-change-back-with-an-old-event.md).
+- [A member forgot a ban and said `caught_up`, after three minutes beside a lagging resident](bugs/a-member-forgot-a-ban-beside-a-lagging-resident.md).
+- [Members gave events a second time that had left their timelines, without `limited`](bugs/a-member-gave-forgotten-events-again.md).
+- [A member's acknowledged message never reached the room, once its notary and its feeder were banned](bugs/a-member-s-event-stayed-on-a-banned-side.md).
+- [A member's join stayed parked on its replicas for ever](bugs/a-member-s-join-stayed-parked-on-its-replicas.md).
+- [A member's join stayed `verified` after its user's ban, if another user stayed](bugs/a-member-s-join-stayed-verified-after-a-ban.md).
+- [A member refused a message with a plain 403, and it was in the room all the same](bugs/a-member-s-refusal-did-not-name-its-event.md).
+- [When a member's first user joined again, another user's waiting message was dropped with a false 403](bugs/a-new-join-dropped-another-user-s-message.md).
+- [A member believed a notary that had left the room, so a retry made a second event](bugs/a-notary-that-had-left-doubled-a-retry.md).
+- [A member that had become a resident to check the notaries acknowledged events on its own disk alone](bugs/a-resident-by-necessity-lost-an-event.md).
+- [A resident fell back to its old membership once witnesses were named again](bugs/a-resident-fell-back-to-its-old-membership.md).
+- [After `forget-join`, the retry of an undelivered send got 503 for good](bugs/a-retry-after-forget-join-got-503-for-good.md).
+- [The retry of a message that had crossed a kick got 503 for good](bugs/a-retry-beside-a-kick-got-503-for-good.md).
 - [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).
 - [An answer that was being read slowly was cut off as idle](bugs/a-slow-reader-was-taken-for-idle.md).
 - [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
@@ -415,6 +437,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An event that Synapse dropped after its 200 was never sent again](bugs/an-event-that-synapse-dropped-was-never-sent-again.md).
 - [A user could make events that split the room for good](bugs/a-user-could-make-events-that-split-the-room.md).
 - [An event that was overtaken twice went out without the policy server's signature](bugs/an-overtaken-event-went-out-unsigned.md).
+- [A user who joined just as its server's last user went was told that the server had left](bugs/a-user-who-joined-as-the-last-left-was-refused.md).
+- [A member could not become a resident once its first residents or its first user had gone](bugs/an-old-member-could-not-become-a-resident.md).
+- [`auto_join` left a member as it was, and stopped following upgrades](bugs/auto-join-lost-its-way.md).
+- [Any user could make members drop their timelines](bugs/backdated-events-emptied-members-timelines.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
@@ -630,8 +656,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One server's refusal put a mirror in doubt, though another gave it every event](bugs/one-refusal-put-a-mirror-in-doubt.md).
 - [A replica that does not wait for a lost ban ends the wait of the other](bugs/one-replica-ends-the-other-s-wait-for-a-ban.md).
 - [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
+- [One lying resident made a member's `entries` endless](bugs/one-resident-made-entries-endless.md).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).
+- [One lying witness cut a removed member's timeline short](bugs/one-witness-cut-a-removed-member-s-timeline-short.md).
 - [One witness of three made a member read-only, and spoilt joins](bugs/one-witness-made-a-member-read-only.md).
 - [Our own power levels made Synapse fail on every later message](bugs/our-power-levels-stopped-synapse.md).
 - [Overlapping retries of a member's join through a resident make an event each](bugs/overlapping-retries-of-a-join-make-several-events.md).
@@ -643,11 +671,13 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Plans stayed for good, and a replica kept redacted words in one](bugs/plans-stayed-behind.md).
 - [After pruning, `audit` reported a reset that never happened, or missed one and exited with 0](bugs/pruning-invented-or-hid-a-reset-at-a-merges-own-key.md).
 - [During a loss, a join's status and a member with replicas showed words that may have been redacted](bugs/redacted-words-passed-the-gate-in-two-places.md).
+- [A member gave redacted words as an entry, and kept them in the state files of an ended membership](bugs/redacted-words-stayed-in-a-member-s-state.md).
 - [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
 - [Gossip that was costly to read used up the budget for all of a neighbour's events](bugs/relayed-gossip-used-up-an-honest-relay-s-budget.md).
 - [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).
 - [Whether a replica knew a lost disk was misjudged, both ways](bugs/replicas-were-misjudged-after-a-loss.md).
 - [Two restored replicas vouched for each other](bugs/restored-replicas-vouched-for-each-other.md).
+- [A member's rooms could wait for a feed for good](bugs/rooms-waited-for-a-feed-for-good.md).
 - [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
 - [Two servers whose own ACLs denied each other kept different states, and both said that they had caught up](bugs/servers-that-deny-each-other-differ.md).
 - [One user's joins through a slow server stopped every room](bugs/slow-histories-stopped-every-room.md).

@@ -383,6 +383,7 @@ def new_key_under_an_old_id_is_taken():
             f"after 80 s the Synapse's message gets {server.state(room, said).status}. {standing(server, room)}")
 
 
+@must_hold
 def auto_join_makes_a_member_a_resident():
     """A member server is restarted with its room in `auto_join`. In the control it has not joined before."""
     with set_up():
@@ -395,6 +396,7 @@ def auto_join_makes_a_member_a_resident():
     require(within(45, lambda: stage() == "resident"), f"after 45 s its stage is {stage()}, and failed_auto_joins is {server.call(f'{API}/status').json['failed_auto_joins']}")
 
 
+@must_hold
 def auto_join_follows_a_corrected_upgrade():
     """A room's tombstone names a room that cannot be joined, and is then replaced by one that names another. In the control there is only the second."""
     def upgrade(**options):

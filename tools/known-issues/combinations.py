@@ -68,6 +68,7 @@ from lib.scenarios import (
 LEVELS = "m.room.power_levels"
 
 
+@must_hold
 def member_s_change_back_is_made():
     """A member's user sets the topic X, and in a partition Y. The member is then fed on the other side, and its user sets X again.
     In the control the member stays on its side."""
@@ -88,6 +89,7 @@ def member_s_change_back_is_made():
             f"the last request was for X and got 200, and the topic is Y. It was answered with the first event: {reply.json['event_id'] == first}")
 
 
+@must_hold
 def resident_s_join_after_a_kick_is_made():
     """A resident's user is kicked from a public room, joins again through the kicker's server, and speaks. In the control it waits
     for 5 seconds before the join."""
@@ -104,6 +106,7 @@ def resident_s_join_after_a_kick_is_made():
         time.sleep(2)
 
 
+@must_hold
 def join_after_a_restart_is_made():
     """While A is down, Synapse kicks its user. After A's start it invites that user, who accepts. In the control that waits
     until A has seen the kick."""
@@ -409,6 +412,7 @@ def server_that_was_down_obeys_a_redacted_redaction():
     require(within(40, lambda: not content(b, room, secret)), f"after 40 s B still gives the redacted words. {standing(b, room)}")
 
 
+@must_hold
 def creator_can_accept_an_invite():
     """A room's creator leaves, is invited back, and accepts as the manual says. In the control another user does."""
     with set_up():
@@ -458,6 +462,7 @@ def client_s_declined_invite_stays_declined():
     require(room not in guest.sync()["invite"], f"the decline got 200, and the invite is back in /sync. The room has: {owner.membership(room, guest)}")
 
 
+@must_hold
 def member_with_many_witnesses_is_fed():
     """A member names 19 witnesses, of which the three that sort last are in the room. In the control it names 13."""
     room = Room()
@@ -501,6 +506,7 @@ def third_replica_denies_no_parked_event():
     require(within(125, lambda: 404 not in answers().values()), f"after 125 s without any fault, the replicas answer {answers()}")
 
 
+@must_hold
 def auto_join_goes_on_after_its_first_room_is_deleted():
     """A room of `auto_join` is upgraded, and the operator deletes the old room. After a restart it is upgraded again. In the control
     the old room stays."""
@@ -592,6 +598,7 @@ def refused_transaction_is_made_smaller():
     require(within(90, lambda: b"the-last-words" in b"".join(got)), "90 s after its return that server has got none of the events")
 
 
+@must_hold
 def member_withdraws_a_banned_user_s_join():
     """A member's first user is banned, while a second stays. In the control there is no second."""
     room = Room()

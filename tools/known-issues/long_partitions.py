@@ -3,7 +3,16 @@ import time
 
 from lib.federation import escape, in_room, require_alike
 from lib.harbor import Harbor, Reader, cut
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout, within
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+    within,
+)
 
 
 @set_up()
@@ -14,6 +23,7 @@ def post(server, lines, size=200, pause=0.15):
         time.sleep(pause)
 
 
+@must_hold
 def heal_s_backlog_comes_once_in_a_short_timeline():
     """A client follows a member while both sides of a partition arrive, at a twentieth of the full size. The backlog is
     longer than the member's timeline. In the control it is not."""
@@ -33,6 +43,7 @@ def heal_s_backlog_comes_once_in_a_short_timeline():
     require(reader.limited or not twice(), f"{twice()} of {len(reader.seen)} events come twice, and no answer says `limited`")
 
 
+@must_hold
 def member_keeps_a_ban_and_its_join_beside_a_lagging_resident():
     """A member on default settings has shown a ban that both notaries hold. A partition then leaves it with a resident
     that has its join and lacks the ban. In the control that resident has the ban."""

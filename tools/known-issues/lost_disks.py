@@ -24,6 +24,7 @@ from lib.scenarios import (
     CONTROL,
     FOLDER,
     execute,
+    must_hold,
     program,
     require,
     run,
@@ -397,6 +398,7 @@ def refill_keeps_the_room_s_create_event():
             f"and the state at the second create event {a.state(room, event_id(second)).status}")
 
 
+@must_hold
 def joined_room_comes_back_after_a_lost_disk():
     """A joins a room as a resident, with `copies: 1`, and its machine is lost a moment later. The room's server stays up. A must
     get the room back, at the latest when the join is repeated. In the control the machine is lost once its replica serves the room."""

@@ -25,11 +25,21 @@ from lib.joins import (
     user_of,
 )
 from lib.members import Front, Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up, throughout, within
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+    within,
+)
 
 WORDS = "words-to-be-erased"
 
 
+@must_hold
 def member_becomes_a_resident_in_a_busy_room():
     """A member has followed 50,000 messages, and ten more come each second. Asked to become a resident, it must get there.
     In the control the room is quiet meanwhile."""
@@ -45,6 +55,7 @@ def member_becomes_a_resident_in_a_busy_room():
     require(within(40, lambda: stage() == "resident"), f"40 s after its room has caught up, the join is still at {stage()}")
 
 
+@must_hold
 def retry_is_not_doubled_on_the_word_of_a_notary_that_has_left():
     """One of three notaries has left the room. A member loses its disk, joins again and repeats a send, which must not make
     a second event. The notaries that are still in the room are 200 ms further away. In the control the third stays too."""
@@ -64,6 +75,7 @@ def retry_is_not_doubled_on_the_word_of_a_notary_that_has_left():
     require(member.say(room.id, txn_id="once") == first, "the retry has made a second event")
 
 
+@must_hold
 def continued_join_lets_a_kicked_user_in():
     """A newcomer is killed just after its contact has saved the join, and the user is then kicked from the public room.
     If the repeated request says `verified`, the user must be in the room. In the control nobody kicks."""
@@ -90,6 +102,7 @@ def continued_join_lets_a_kicked_user_in():
         require(is_in, f"the join gets {join} with stale: {join.last['stale']}, but the user was kicked before and stays out")
 
 
+@must_hold
 def member_becomes_a_resident_after_its_first_residents_have_gone():
     """The residents from the time of a member's join have been replaced by others, which feed it and are its witnesses.
     Asked to become a resident through one of those, it must get there. In the control the old ones stay."""
@@ -114,6 +127,7 @@ def second_user_keeps_its_room_when_the_first_joins_again():
     require(within(15, lambda: room.id.encode() in rooms()), f"the user talks in the room, and its rooms are {rooms().decode()}")
 
 
+@must_hold
 def member_gives_no_entry_that_it_has_redacted():
     """A member obeys the redaction of the topic, while its contact is cut off from the other residents. It must not give
     those words as the entry at an earlier event. In the control nobody is cut off."""
@@ -134,6 +148,7 @@ def member_gives_no_entry_that_it_has_redacted():
     require(WORDS.encode() not in entry(member, room.id, "m.room.topic", at=earlier).body, "`entry` gives the redacted topic")
 
 
+@must_hold
 def state_of_an_earlier_join_keeps_no_redacted_words():
     """A member that keeps the whole state leaves, joins again without asking for that, and obeys the redaction of the topic.
     The words must go from its folder. In the control it does not leave."""
@@ -151,6 +166,7 @@ def state_of_an_earlier_join_keeps_no_redacted_words():
     eventually(20, lambda: require(not (files := files_with(member, WORDS)), f"the redacted topic is still in {files}"))
 
 
+@must_hold
 def message_comes_once_across_a_handover():
     """A member gets a message on one side of a partition, then reaches only the other side, and becomes a resident there.
     After the heal its timeline must not give that message again without `limited`. In the control it stays a member."""
@@ -175,6 +191,7 @@ def message_comes_once_across_a_handover():
     require(times == 1 or reader.was_limited, f"the timeline has given the message {times} times, and has never said `limited`")
 
 
+@must_hold
 def retry_of_a_send_beside_a_kick_is_answered():
     """A member's message is acknowledged while a kick of its user is on its way. The retry must get that event or a refusal,
     and not 503 for good. In the control the kick comes after the message."""
@@ -200,6 +217,7 @@ def retry_of_a_send_beside_a_kick_is_answered():
     require(retry.status != 200 or retry.json["event_id"] == event, "the retry has made a second event")
 
 
+@must_hold
 def retry_after_a_forgotten_join_is_answered():
     """A send gets 503 while its member is cut off. The operator forgets the join, and joins again. The retry must then
     get an event or a refusal, and not 503 for good. In the control the join is not forgotten."""
@@ -215,6 +233,7 @@ def retry_after_a_forgotten_join_is_answered():
     require((retry := patiently(40, send)).status not in BUSY, f"with all servers up, the retry still gets {retry}")
 
 
+@must_hold
 def quiet_room_learns_of_a_ban_beside_rooms_without_witnesses():
     """A member has 66 quiet rooms, and its witness has left 16 of them. In another room its user is banned while the member
     is cut off for five seconds. It must learn of that. In the control the witness has left 15."""
@@ -241,6 +260,7 @@ def quiet_room_learns_of_a_ban_beside_rooms_without_witnesses():
     require(has_learnt, f"a minute after the heal it says removed: false, and a send gets {try_send(member, rooms[-1], {})}")
 
 
+@must_hold
 def room_gets_its_turn_among_128_busy_ones():
     """A member has 128 busy rooms, and joins one more. Just then a quiet room gets a message, which must reach the member.
     In the control it joins no further room."""
@@ -266,6 +286,7 @@ def room_gets_its_turn_among_128_busy_ones():
     require(has_come, f"after 50 s the room has no feed and lacks the message, and a send gets {try_send(member, quiet, {})}")
 
 
+@must_hold
 def server_meant_as_a_member_loses_no_event_with_its_disk():
     """A server whose witness lacks the room joins with `until: verified`, on the word of the room's only notary. So it becomes
     a resident by itself. Cut off, it is sent a message, and then loses its disk. If that was acknowledged, the room must have it.
@@ -291,6 +312,7 @@ def server_meant_as_a_member_loses_no_event_with_its_disk():
     require(is_there, "the message was acknowledged while no other server was in reach, and no server has it")
 
 
+@must_hold
 def goodbye_is_shown_beside_a_slow_clock():
     """While a member is down, 210 messages pass, and a user says goodbye and leaves. Between those two comes a message from
     a server whose clock is ten minutes slow, and another message crosses both. The member's timeline must show the goodbye,
@@ -324,6 +346,7 @@ def goodbye_is_shown_beside_a_slow_clock():
     require(within(15, lambda: goodbye in reader.read() or reader.was_limited), "the timeline leaves the goodbye out, and says no `limited`")
 
 
+@must_hold
 def entries_end_although_one_resident_halves_every_range():
     """A member's contact says of every range of the state that it is too large, down to 31 bits. The eight or nine entries must
     still come in a sensible number of pages. In the control the contact is honest."""
@@ -345,6 +368,7 @@ def entries_end_although_one_resident_halves_every_range():
     require(False, f"300 pages have given {entries} of {page['entries']} entries, and each covers 1 / 2^{len(page['range'])} of the state")
 
 
+@must_hold
 def one_witness_cannot_cut_a_removed_member_s_timeline_short():
     """While a member is down, five messages pass and its user is banned. One of its three witnesses then names the first message
     as the last event that it may read. Its timeline must have all that and the ban, or say `limited`. In the control none lies."""
@@ -369,6 +393,7 @@ def one_witness_cannot_cut_a_removed_member_s_timeline_short():
     require(is_whole, f"the timeline lacks {len(lacking())} of 6 events, and the join is {join_status(member, room.id).get('withdrawn')}")
 
 
+@must_hold
 def second_user_who_joins_as_the_first_leaves_can_talk():
     """A member's only user leaves, and a second joins a second later, while the member fetches its last events. From that
     join's 200 on, the second user must not be refused. In the control it joins once the member knows that it is out."""
@@ -391,6 +416,7 @@ def second_user_who_joins_as_the_first_leaves_can_talk():
     throughout(10, is_not_refused)
 
 
+@must_hold
 def message_comes_once_after_it_has_left_a_short_timeline():
     """A member that keeps 100 events gets a message on one side of a partition, and then 120 on the other side. After the
     heal its timeline must not give the first again without `limited`. In the control it keeps 1,000."""
@@ -436,6 +462,7 @@ def scrollback_hides_a_new_name_that_evades_a_ban():
     require(not shows(member), "the member's `messages` shows the banned user's new name, which a resident hides")
 
 
+@must_hold
 def timeline_skips_nothing_when_a_lost_join_holds_again():
     """A member on the room's notaries is left for over four minutes with a notary that lacks its join, which is then `lost`.
     After the heal the join holds again. The timeline must give what was said meanwhile, or say `limited`. In the control the
@@ -459,6 +486,7 @@ def timeline_skips_nothing_when_a_lost_join_holds_again():
     require(is_whole, f"the timeline lacks {len(messages - set(reader.read()))} of 5 messages, and has never said `limited`")
 
 
+@must_hold
 def second_user_can_make_its_member_a_resident():
     """A member's first user has left, and two of its three witnesses are gone. Its second user's join with `until: resident`
     must make it a resident, which needs no witnesses. In the control the first user stays, and asks."""
@@ -476,6 +504,7 @@ def second_user_can_make_its_member_a_resident():
     require(join.status == 200, f"after 45 s the join is still at {join_status(member, room.id).get('stage')}, and gets {join}")
 
 
+@must_hold
 def event_that_a_banned_witness_has_saved_reaches_the_room():
     """A member trusts one of three witnesses. Cut off with W2, it has a message acknowledged, and the other side bans W2's user.
     After the heal the member is in the room and has the message, so the room must get it. In the control nobody is banned."""
@@ -517,6 +546,7 @@ def erasure_outlasts_a_handover_on_another_side():
     require(WORDS.encode() not in member.call(in_room(room.id, f"events/{escape(message)}")).body, "it gives the redacted words again")
 
 
+@must_hold
 def member_without_witnesses_keeps_no_redacted_words_as_a_resident():
     """A member's operator stops naming witnesses, and joins again to become a resident, as the log advises. A message from its
     time as a member is then redacted, and must go from its folder. In the control it keeps its witnesses."""
@@ -537,6 +567,7 @@ def member_without_witnesses_keeps_no_redacted_words_as_a_resident():
     require(False, f"the words stay in {files}" + ", and the timeline gives them once witnesses are named again" * (WORDS.encode() in answer))
 
 
+@must_hold
 def resident_stays_one_when_witnesses_are_named_again():
     """A member's operator stops naming witnesses, and joins again to become a resident. Later it names witnesses again, of which
     two are down. The server must still have the ban that it has reported as a resident. In the control it never stops naming them."""
@@ -607,6 +638,7 @@ def scrollback_gives_each_event_of_a_wide_fork_once():
     require(len(given) == len(set(given)), f"{len(given)} items for {len(set(given))} events")
 
 
+@must_hold
 def acknowledged_event_outlasts_the_ban_of_its_notary_and_feeder():
     """A member on the room's notaries is cut off with one of them and its feeder, and has a message acknowledged. The other side
     bans both. After the heal the member has the message and talks on, so the room must get it. In the control the feeder stays."""
@@ -630,6 +662,7 @@ def acknowledged_event_outlasts_the_ban_of_its_notary_and_feeder():
     require(has_come, f"90 s after the heal the room lacks the acknowledged message, and the member says {said}")
 
 
+@must_hold
 def second_user_s_message_is_not_refused_when_the_first_joins_again():
     """A member's first user joins again while the witnesses are too busy for the second user's message. Its retry
     must not be refused. In the control the first user stays out."""
@@ -649,7 +682,30 @@ def second_user_s_message_is_not_refused_when_the_first_joins_again():
     require((sent := patiently(40, send)).status == 200, f"the second user's message gets {sent}")
 
 
-run(light=[retry_is_not_doubled_on_the_word_of_a_notary_that_has_left, continued_join_lets_a_kicked_user_in,
+@must_hold
+def acknowledged_event_brings_its_parents_from_a_banned_side():
+    """A member answers its feeder's message in a partition, whose other side bans that feeder and the notary beside it. After the
+    heal the room must get the answer, although only banned servers have its parent. In the control the feeder stays."""
+    room = NotarisedRoom("F G")
+    feeder, notary = room.others[0], room.witnesses[2]
+    with set_up():
+        member = room.let_in()
+        time.sleep(4)
+        room.links.cut_off(member, feeder, notary)
+        time.sleep(1)
+        for server in [notary] if CONTROL else [notary, feeder]:
+            room.admin.set_membership(room.id, server.user, "ban")
+        for _ in range(2):
+            room.await_shown(member, [feeder.say(room.id) for _ in range(60)][-1], 60)
+            room.await_shown(member, event := member.say(room.id, patience=30))
+        room.links.heal()
+        room.await_shown(member, room.admin.say(room.id), 60)
+    require(within(90, lambda: room.admin.state(room.id, event).status == 200), "the room lacks the acknowledged message")
+    room.await_calm(member, 90)
+
+
+run(light=[acknowledged_event_brings_its_parents_from_a_banned_side,
+           retry_is_not_doubled_on_the_word_of_a_notary_that_has_left, continued_join_lets_a_kicked_user_in,
            member_becomes_a_resident_after_its_first_residents_have_gone, second_user_keeps_its_room_when_the_first_joins_again,
            member_gives_no_entry_that_it_has_redacted, state_of_an_earlier_join_keeps_no_redacted_words,
            message_comes_once_across_a_handover, retry_of_a_send_beside_a_kick_is_answered, retry_after_a_forgotten_join_is_answered,

@@ -243,6 +243,7 @@ def post_everywhere(room, lines, settles=True):
         room.settle()
 
 
+@must_hold
 def partition_does_not_make_a_true_join_lost():
     """A newcomer joins on a notary's word in a partition, and then reaches only the other side for five minutes. Its user may
     be told to wait, but not that it is out of the room. In the control it reaches all servers. This takes five minutes."""
@@ -264,6 +265,7 @@ def partition_does_not_make_a_true_join_lost():
     require(sent.status in (200, 429, 503), f"after {time.monotonic() - began:.0f} s a message gets {sent}")
 
 
+@must_hold
 def backdated_events_do_not_empty_a_member_s_timeline():
     """A user sends 2,500 backdated messages, which cite 47,500 events from before a member's join. A reader that has paused
     meanwhile must still get the message that came next. In the control they cite none."""

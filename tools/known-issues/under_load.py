@@ -295,6 +295,7 @@ def retried_redaction_gets_its_event():
     require(reply.json == first, f"the redaction is made and obeyed, and its retry gets {reply}")
 
 
+@must_hold
 def members_refusal_names_its_event():
     """A member's user is kicked on one side of a partition, and talks before the member knows. Two witnesses refuse the message. The third
     takes it, and its answer is slow. If it gets into the room, the refusal must have named its `event_id`. In the control the third has the kick too."""

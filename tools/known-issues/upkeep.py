@@ -150,6 +150,7 @@ def member_without_witnesses_has_not_left():
     throughout(5, check)
 
 
+@must_hold
 def replicas_of_a_member_park_nothing():
     """One of two replicas joins a room as a member. Nothing is amiss, so `status` must exit with 0 on both, the alert `EventsWait`
     must stay quiet, and the script of "Moving rooms as events" must run. In the control it joins as a resident."""

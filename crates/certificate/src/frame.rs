@@ -77,6 +77,9 @@ pub struct Frame {
     /// Accepted messages whose senders are no longer joined, each with its sender's entry. Just those
     /// should be shown that precede their sender's removal, and the frame cannot tell which.
     pub of_former_members: Vec<(EventId, Option<EventId>)>,
+    /// In a new frame, the accepted events that are hidden, each with the entry that forbids it. They may
+    /// precede that all the same, if the frame leaves events out.
+    pub forbidden: Vec<(EventId, EventId)>,
 }
 
 impl Age {
@@ -184,9 +187,10 @@ fn judge(
     let power_levels = state.entry(Key::POWER_LEVELS)?;
     let shown: Result<Vec<_>, _> = events.iter().map(|event| state.shows(event)).collect();
     let of_former_members = std::mem::take(&mut state.of_former_members);
+    let forbidden = std::mem::take(&mut state.forbidden);
     drop(state);
     events.iter_mut().zip(shown?).for_each(|(event, is_shown)| event.is_shown = is_shown);
-    Ok(Frame { events, power_levels, of_former_members })
+    Ok(Frame { events, power_levels, of_former_members, forbidden })
 }
 
 /// The part of the current state that a frame proves.
@@ -201,6 +205,7 @@ struct CurrentState<'a> {
     /// For each entry that has forbidden an event, its ancestors within the frame.
     ancestors: HashMap<EventId, HashSet<EventId>>,
     of_former_members: Vec<(EventId, Option<EventId>)>,
+    forbidden: Vec<(EventId, EventId)>,
 }
 
 impl<'a> CurrentState<'a> {
@@ -215,6 +220,7 @@ impl<'a> CurrentState<'a> {
             all_auth_fields: HashMap::new(),
             ancestors: HashMap::new(),
             of_former_members: Vec::new(),
+            forbidden: Vec::new(),
         }
     }
 
@@ -238,6 +244,9 @@ impl<'a> CurrentState<'a> {
         // The path from an old message to its sender's ban may lie in later pages.
         if is_message(pdu) && (self.context.age == Age::Old || is_shown && is_removal) {
             self.note_former_member(pdu, Some(entry));
+        }
+        if !is_shown && self.context.age == Age::New {
+            self.forbidden.push((pdu.id(), entry));
         }
         Ok(is_shown)
     }

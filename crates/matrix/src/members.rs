@@ -82,7 +82,7 @@ async fn change_own(
             && (*change == Change::Join || !inviters.is_empty())
     };
     let sent = member.send(draft.clone(), planner).await;
-    let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_)));
+    let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_) | MemberError::Refused(..)));
     match change.filter(may_pass) {
         Some(change) if is_forbidden && !may_have_event(member, planner).await? => {
             let mut via = Vec::from_iter(member.residents().into_iter().chain(inviters));

@@ -37,6 +37,12 @@ impl Records {
         }
     }
 
+    /// The same without waiting.
+    pub(crate) fn scrub_soon(&self) {
+        let records = self.clone();
+        tokio::spawn(async move { records.scrub().await });
+    }
+
     /// [`transact`](Self::transact), off the network's threads.
     pub async fn run<T: Send + 'static>(
         &self,

@@ -44,7 +44,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
     });
     let joins = server.joins.all().into_iter().map(|join| JoinOverview {
         room_id: join.room_id.clone(),
-        status: server.joins.status_of(&join).map(JoinStatus::without_evidence),
+        status: server.joins.stored_status_of(&join).map(JoinStatus::without_evidence),
     });
     let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
     joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));

@@ -226,7 +226,7 @@ pub(super) async fn place(
     let job = move |room: &mut LiveRoom| {
         room.require_may_witness()?;
         Ok(match room.present().access(&sender.name)? {
-            Access::Whole => None,
+            Access::Whole => require_following(room).map(|()| None)?,
             Access::WorldReadable => Some(room.present().removal_of(&sender.name)?),
             Access::UpTo(last) => Some(last),
             Access::None => Some(Vec::new()),
@@ -253,12 +253,17 @@ pub(super) async fn joined(
         }
         let is_in = loss_of_membership(room, &join)?.is_none()
             && room.present().check_acl(&sender.name).is_ok();
-        match is_in && crate::rooms::is_out(room)? {
-            true => Err(JobError::unavailable("this server no longer follows the room")),
-            false => Ok(is_in),
-        }
+        if is_in { require_following(room).map(|()| true) } else { Ok(false) }
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
+}
+
+/// Refuses to speak of the present from a copy that has ended.
+fn require_following(room: &mut LiveRoom) -> Result<(), JobError> {
+    match crate::rooms::is_out(room)? {
+        true => Err(JobError::unavailable("this server no longer follows the room")),
+        false => crate::rooms::require_not_stuck(room),
+    }
 }
 
 /// Tells a member which of some events are ancestors of others.
@@ -344,6 +349,7 @@ pub(super) async fn sent(
 
 fn list_sent(room: &mut LiveRoom, server: &str, from: SentPlace) -> Result<Sent, JobError> {
     room.require_may_witness()?;
+    require_following(room)?;
     let mut all = room.sent_by(server);
     all.retain(|&event| room.verdict_at(event).is_ok());
     all.sort_by_cached_key(|&event| (room.timestamp_at(event), room.id_at(event)));

@@ -1,11 +1,14 @@
 //! The rooms of the `auto_join` setting. A witness can vouch only in rooms that it holds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use futures::future::BoxFuture;
 use roomstate_event::{RoomId, json};
 use roomstate_federation::{Client, HostPort, MatrixError, escape};
 use roomstate_protocol::join::{RoomAddress, RoomName};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::{JoinError, JoinRequest, Joins, MAX_CONTACTS, PlainJoins, Stage};
@@ -14,30 +17,71 @@ use crate::{JobError, LiveRoom, Priority};
 /// Whoever may upgrade a room could otherwise lead this server through any number of rooms.
 const MAX_UPGRADES: usize = 16;
 
-/// Joins a room, and then each that replaces it.
-pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: String) {
-    let Some(name) = RoomName::parse(&entry) else { return };
-    let mut room_id = keep_trying(&joins, &plain, &entry, name).await;
-    for _ in 0..MAX_UPGRADES {
-        let next = replacement(&joins, &room_id).await;
-        room_id = keep_trying(&joins, &plain, &entry, RoomName::Id(next)).await;
-    }
-    tracing::warn!(room = entry, "no further upgrade of a room of `auto_join` is followed");
+/// By a room's ID, the room to which its tombstone has led.
+const SUCCESSORS: &str = "followed upgrades";
+
+/// One entry of `auto_join`.
+struct Entry<'a> {
+    joins: &'a Arc<Joins>,
+    plain: &'a Arc<dyn PlainJoins>,
+    text: &'a str,
+    upgrades: AtomicUsize,
 }
 
-/// Waits until a room's present state has a tombstone that names another.
-async fn replacement(joins: &Joins, room_id: &RoomId) -> RoomAddress {
+/// Joins a room, and then each that replaces it.
+pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, text: String) {
+    let Some(name) = RoomName::parse(&text) else { return };
+    Entry { joins: &joins, plain: &plain, text: &text, upgrades: 0.into() }.follow(name).await;
+    tracing::warn!(room = text, "no further upgrade of a room of `auto_join` is followed");
+}
+
+impl Entry<'_> {
+    /// Returns once there have been too many upgrades. A later tombstone in any room corrects the earlier one.
+    fn follow<'a>(&'a self, name: RoomName<'a>) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            let room_id = keep_trying(self.joins, self.plain, self.text, name).await;
+            let mut next = replacement(self.joins, &room_id, None).await;
+            while self.upgrades.fetch_add(1, Ordering::Relaxed) < MAX_UPGRADES {
+                let (key, followed) = (room_id.clone(), next.room_id.clone());
+                let value = followed.clone();
+                let note =
+                    move |it: &mut Database| it.put(SUCCESSORS, key.as_bytes(), value.as_bytes());
+                let _ = self.joins.parts.records.run(note).await;
+                next = tokio::select! {
+                    biased;
+                    other = replacement(self.joins, &room_id, Some(&followed)) => other,
+                    () = self.follow(RoomName::Id(next)) => return,
+                };
+            }
+        })
+    }
+}
+
+/// Waits until a room's present state has a tombstone that names another room than the one `followed`.
+async fn replacement(joins: &Joins, room_id: &RoomId, followed: Option<&RoomId>) -> RoomAddress {
     loop {
         if let Some(room) = joins.rooms.get(room_id) {
             let mut changes = room.watch();
             match room.run(Priority::Bulk, read_tombstone).await {
-                Ok(Some(address)) => return address,
-                Ok(None) => drop(changes.changed().await),
+                Ok(Some(address)) if Some(&address.room_id) != followed => return address,
+                Ok(_) => drop(changes.changed().await),
                 Err(_) => {}
             }
+        } else if followed.is_none()
+            && let Some(room_id) = successor_of_deleted(joins, room_id).await
+        {
+            return RoomAddress { room_id, servers: Vec::new() };
         }
         sleep(Timers::DEFAULT.join.membership_check).await;
     }
+}
+
+async fn successor_of_deleted(joins: &Joins, room_id: &RoomId) -> Option<RoomId> {
+    joins.rooms.require_not_deleted(room_id).err()?;
+    let key = room_id.clone();
+    let stored =
+        joins.parts.records.run(move |it| it.get(SUCCESSORS, key.as_bytes())).await.ok()??;
+    Some((*String::from_utf8_lossy(&stored)).into())
 }
 
 fn read_tombstone(room: &mut LiveRoom) -> Result<Option<RoomAddress>, JobError> {
@@ -82,7 +126,16 @@ async fn attempt(
     let RoomAddress { room_id, servers: mut via } = locate(&joins.parts.client, name).await?;
     joins.residency.replicas.require_heard().await?;
     // A room that has removed this server is not joined again behind its operator's back.
-    if joins.get(&room_id).is_ok_and(|join| join.saved().is_some()) {
+    if let Some(status) = joins.get(&room_id).ok().and_then(|join| join.status()) {
+        if status.withdrawn.is_none() {
+            drop(joins.go_on(&room_id, Stage::Resident).await?);
+        }
+        return Ok(room_id);
+    }
+    if successor_of_deleted(joins, &room_id).await.is_some() {
+        return Ok(room_id);
+    }
+    if joins.left_room(&room_id).await?.is_some() {
         return Ok(room_id);
     }
     joins.rooms.require_not_deleted(&room_id)?;

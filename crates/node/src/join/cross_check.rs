@@ -57,7 +57,8 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
 }
 
 /// Waits until the recomputed room has taken over. It does once it has the member's heads, which a notary
-/// and a feeder may have made up. The member is then given up, so that they cannot hold on to it.
+/// and a feeder may have made up. The member then stops answering, so that they cannot hold on to it. But a
+/// partition looks the same, so the room still waits for the member's bans.
 pub(super) async fn until_handed_over(join: &Join, member: &Member) {
     let is_late = timeout(*TIMERS.join.cross_check.start(), member.handed_over()).await.is_err();
     if is_late && member.chosen_by() == ChosenBy::Room {
@@ -68,9 +69,9 @@ pub(super) async fn until_handed_over(join: &Join, member: &Member) {
 }
 
 async fn recompute(join: &Join, reason: &str) {
-    if join.saved().is_some_and(|saved| saved.until < Stage::Resident) {
+    if join.saved().is_some_and(|saved| saved.goal.until() < Stage::Resident) {
         tracing::info!(room = %join.room_id, reason, "recomputing the room in the background");
-        let _ = join.save(|saved| saved.until = Stage::Resident).await;
+        let _ = join.save(|saved| saved.goal.reside_unasked()).await;
     }
 }
 
@@ -222,7 +223,7 @@ impl CrossCheck<'_> {
             saved.status.contested_by.push(by.clone());
             saved.contested =
                 Some((believed.at().events().into(), believed.state_hash.to_string()));
-            saved.until = Stage::Resident;
+            saved.goal.reside_unasked();
         };
         let _ = self.join.save(record).await;
     }

@@ -1,13 +1,15 @@
 //! The membership that a verified join begins, and that ends with it or when stage 3 has passed.
 
 use roomstate_certificate::Claim;
-use roomstate_event::server_of;
+use roomstate_event::{Pdu, server_of};
 use roomstate_federation::now;
+use roomstate_protocol::Timers;
 use roomstate_protocol::witness::Clocks;
+use tokio::time::timeout;
 
-use super::{Join, SavedJoin, Stage, VerifiedJoin, Withdrawal};
+use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal};
 use crate::member::{Beginning, Ending, Member};
-use crate::rooms::Rooms;
+use crate::rooms::{Rooms, membership_of};
 
 /// What a member starts from. A join that rests on `history` has no seals, and makes none.
 /// With the witnesses' `clocks`, the join has just been verified and its user may send at once.
@@ -62,6 +64,11 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
     let obey_refutation = async {
         join.until(|saved| saved.status.withdrawn.is_some_and(Withdrawal::discredits_stage_1))
             .await;
+        let is_refuted = |it: &SavedJoin| it.status.withdrawn == Some(Withdrawal::Refuted);
+        if join.read(is_refuted) == Some(false) {
+            Box::pin(member.give_up_as_lost()).await;
+        }
+        join.until(is_refuted).await;
         Box::pin(member.refute()).await;
     };
     let hand_over = async {
@@ -93,6 +100,22 @@ async fn report_removal(join: &Join, by: Option<String>) {
         ),
     };
     join.withdraw(withdrawal, reason).await;
+}
+
+/// Has a status say that its user is out, while other users keep the membership going.
+pub(super) async fn note_user_s_removal(member: &Member, join: &Pdu, status: &mut JoinStatus) {
+    let entry = timeout(Timers::DEFAULT.join.membership_check, member.membership_of(&status.user));
+    let Ok(Ok(Some(entry))) = entry.await else { return };
+    if entry.depth() < join.depth() || membership_of(&entry).as_deref() == Some("join") {
+        return;
+    }
+    let (by, user) = (entry.sender(), &status.user);
+    (status.withdrawn, status.error) = match by == user {
+        true => (Some(Withdrawal::Left), None),
+        false => {
+            (Some(Withdrawal::Removed), Some(format!("{by} has removed {user} from the room")))
+        }
+    };
 }
 
 async fn report_return(join: &Join) {

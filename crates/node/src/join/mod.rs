@@ -14,6 +14,7 @@ mod cross_check;
 mod erasure;
 mod error;
 mod feeders;
+mod goal;
 mod history;
 mod history_memory;
 mod membership;
@@ -28,6 +29,7 @@ mod returning;
 mod saved;
 mod stages;
 mod stand_in;
+mod standing;
 mod state_file;
 mod status;
 mod unwitnessed;
@@ -43,11 +45,13 @@ use futures::Stream;
 use parking_lot::Mutex;
 use roomstate_certificate::At;
 use roomstate_event::{RoomId, ServerName, is_user_of, json};
-use roomstate_federation::{HostPort, MatrixError};
+use roomstate_federation::{HostPort, MatrixError, now_ms};
 use roomstate_protocol::Timers;
+use roomstate_protocol::join::residency::Residence;
 use roomstate_store::copied::Row;
 
 pub use self::error::JoinError;
+use self::goal::Goal;
 pub use self::history_memory::HistoryMemory;
 pub use self::parts::Parts;
 pub use self::progress::Join;
@@ -61,7 +65,7 @@ pub use self::status::{ComputedJoin, JoinRequest, JoinStatus, Stage, Withdrawal}
 pub(crate) use self::upkeep::loss_of_membership;
 pub use self::upkeep::require_join_holds;
 pub use self::verified::{SealedJoin, VerifiedJoin};
-use crate::member::{Member, Members};
+use crate::member::{Member, Members, Successor};
 use crate::rooms::{Rooms, has_lost_its_place, remaining_without_us};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
@@ -128,7 +132,7 @@ impl Joins {
     /// Whether a join of the room is verified, and on its way to making this server a resident.
     pub fn is_fetching(&self, room_id: &RoomId) -> bool {
         self.get(room_id).ok().and_then(|join| join.saved()).is_some_and(|saved| {
-            let SavedJoin { until, status, .. } = saved;
+            let (until, status) = (saved.goal.until(), saved.status);
             until == Stage::Resident && status.stage < until && status.error.is_none()
         })
     }
@@ -147,26 +151,33 @@ impl Joins {
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
         let via = request.via.iter().filter(|name| self.is_contact(name)).take(MAX_CONTACTS);
         let via = Vec::from_iter(via.cloned());
-        // A member whose witnesses are of no use cannot tell, and this is its way out.
-        if let (Ok(join), Some(Stage::Resident)) = (self.get(room_id), wish)
-            && join.saved().is_some_and(|it| it.status.user == user && it.until < Stage::Resident)
-        {
-            join.save(|saved| saved.until = Stage::Resident).await?;
-        }
+        let mut gives_up_others = false;
         if let Ok(join) = self.get(room_id)
-            && join.saved().is_some_and(|mut it| it.status.user == user && it.add_contacts(&via))
+            && is_user_of(self.name(), &user)
         {
-            join.save(|saved| _ = saved.add_contacts(&via)).await?;
+            gives_up_others = wish == Some(Stage::Resident)
+                && join.read(|it| it.goal.is_meant_as_member()) == Some(true);
+            Self::note_request(&join, wish, &via).await?;
         }
-        let lapsed = self.lapsed_join(room_id, &user, &via).await?;
+        let (asked_ms, known) = (now_ms(), self.get(room_id).ok().and_then(|it| it.status()));
+        let mut lapsed = self.lapsed_join(room_id, &user, &via, gives_up_others).await?;
+        let mut checked = known.map(|it| it.event_id);
+        let has_left = self.get(room_id).is_err() && self.left_room(room_id).await?.is_some();
         let (join, saved) = loop {
             let no_deletion = self.deleting.read().await;
-            let join =
-                self.find_or_begin(plain.clone(), room_id, &user, request.clone(), lapsed.clone())?;
+            let out = (lapsed.clone(), has_left);
+            let join = self.find_or_begin(plain.clone(), room_id, &user, request.clone(), out)?;
             drop(no_deletion);
             match join.stage_1().await {
                 // That another user was refused says nothing about this one.
                 Err(_) if join.user != user => {}
+                // It has gone on with the event of an earlier request, and the user may be out since.
+                Ok(saved)
+                    if saved.events()?.0.origin_server_ts() < asked_ms
+                        && checked.replace(saved.status.event_id) != checked =>
+                {
+                    lapsed = self.lapsed_join(room_id, &user, &via, gives_up_others).await?;
+                }
                 outcome => break (join, outcome?),
             }
         };
@@ -183,8 +194,41 @@ impl Joins {
         Ok(join.statuses(saved.status, until, std::convert::identity))
     }
 
-    /// A join's status, with the servers that refuse this one the room although it has joined.
-    pub fn status_of(&self, join: &Join) -> Option<JoinStatus> {
+    /// Stores a repeated request's contacts, and its wish to be a resident. That is the way out for a member whose
+    /// witnesses are of no use, so it comes before anything is asked of those.
+    async fn note_request(
+        join: &Join,
+        wish: Option<Stage>,
+        via: &[ServerName],
+    ) -> Result<(), JobError> {
+        let note = |saved: &mut SavedJoin| {
+            let before = saved.goal;
+            if wish == Some(Stage::Resident) {
+                saved.goal = before.after_request(Stage::Resident);
+            }
+            saved.add_contacts(via) || saved.goal != before
+        };
+        match join.saved().is_some_and(|mut it| note(&mut it)) {
+            true => join.save(|saved| _ = note(saved)).await,
+            false => Ok(()),
+        }
+    }
+
+    /// A join's status, with the servers that refuse this one the room although it has joined, and with its user's
+    /// removal from a room in which others stay.
+    pub async fn status_of(&self, join: &Join) -> Option<JoinStatus> {
+        let mut status = self.stored_status_of(join)?;
+        if let Some(member) = self.members.taking_part(&join.room_id)
+            && status.withdrawn.is_none()
+            && let Some(Ok((event, _))) = join.read(SavedJoin::events)
+        {
+            membership::note_user_s_removal(&member, &event, &mut status).await;
+        }
+        Some(status)
+    }
+
+    /// The same as far as it takes no request.
+    pub fn stored_status_of(&self, join: &Join) -> Option<JoinStatus> {
         let mut status = join.status()?;
         if status.stage == Stage::Resident && status.withdrawn.is_none() {
             status.note_denials(&self.rooms.context().hearings.refusing(&join.room_id));
@@ -222,13 +266,18 @@ impl Joins {
         wish: Option<Stage>,
     ) -> Result<Stage, JoinError> {
         // Nobody waits for a recomputation that only checks on the notaries.
-        let planned = if saved.rests_on_notaries() { Stage::Verified } else { saved.until };
-        let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(planned));
-        if saved.until < until {
-            join.save(|saved| saved.until = until).await?;
-        }
-        if saved.stands_in_for_member && wish == Some(Stage::Resident) {
-            join.save(|saved| saved.stands_in_for_member = false).await?;
+        let planned = if saved.rests_on_notaries() { Stage::Verified } else { saved.goal.until() };
+        let residence = Residence::of(!saved.status.witnesses.is_empty(), saved.status.entries);
+        let by_default = if residence == Residence::OnRequest { planned } else { Stage::Resident };
+        let until = wish.unwrap_or(by_default);
+        let raised = |mut goal: Goal| {
+            if until == Stage::Resident {
+                goal.reside_unasked();
+            }
+            wish.map_or(goal, |wish| goal.after_request(wish))
+        };
+        if raised(saved.goal) != saved.goal {
+            join.save(|saved| saved.goal = raised(saved.goal)).await?;
         }
         Ok(until)
     }
@@ -242,39 +291,50 @@ impl Joins {
         Ok((!remaining.is_empty()).then_some(room))
     }
 
-    /// The stored join of a room, if this server is no longer in the room, or if it is the user's and that
-    /// user is not, or one of the contacts `via` says so. The join's status says so only later, and on a member only when the whole server is out.
+    /// The stored join of a room, if a request must make a new one: this server is out of the room or has lost
+    /// it, or the join is the user's, who is out. The join's status says so only later.
+    /// A request that `gives_up_others` ends a stand-in's need of other servers, so their silence does not stop it.
     async fn lapsed_join(
         &self,
         room_id: &RoomId,
         user: &str,
         via: &[ServerName],
-    ) -> Result<Option<Arc<Join>>, JobError> {
+        gives_up_others: bool,
+    ) -> Result<Option<Arc<Join>>, JoinError> {
         let Ok(join) = self.get(room_id) else { return Ok(None) };
         let saved = join.saved().filter(|it| it.status.withdrawn.is_none());
         let Some(saved) = saved else { return Ok(None) };
         if saved.status.user != user {
+            if self.members.in_charge(room_id).is_some_and(|it| it.ending().is_some()) {
+                return Ok(Some(join));
+            }
             let Some(room) = self.left_room(room_id).await? else { return Ok(None) };
             // Until our copy has the join, it is the copy that is out of date.
             let has_join = move |room: &mut LiveRoom| Ok(room.position(&saved.status.event_id));
             return Ok(room.run(Priority::Join, has_join).await?.map(|_| join));
         }
         let is_in = match (self.members.in_charge(room_id), self.rooms.get(room_id)) {
-            (Some(member), _) => member.is_joined(user).await?,
+            (Some(member), _) => member.is_joined(user).await.map_err(JobError::from)?,
             (None, Some(room)) if saved.status.stage == Stage::Resident => {
+                self.require_caught_up(room_id, via).await?;
                 let (event, _) = saved.events()?;
                 let mut refusing = self.rooms.context().hearings.refusing(room_id);
                 refusing.retain(|name| via.contains(name));
-                let is_refused =
-                    refusals::is_still_refused(&self.parts.client, &refusing, &event).await;
-                let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
-                room.run(Priority::Join, look).await?.is_none() && !is_refused
+                let old = event.clone();
+                let look = move |room: &mut LiveRoom| loss_of_membership(room, &old);
+                room.run(Priority::Join, look).await?.is_none()
+                    && !refusals::is_still_refused(&self.parts.client, &refusing, &event).await
+                    && self
+                        .still_stands(&room, &event, via)
+                        .await?
+                        .or(gives_up_others.then_some(true))
+                        .ok_or_else(standing::silence)?
             }
             (None, _) if matches!(saved.status.stage, Stage::Verified | Stage::WholeState) => {
                 unwitnessed::is_joined(&self.parts.client, &saved, via).await?
             }
-            // An unverified join claims nothing, and that of a deleted room gives way.
-            (None, _) => true,
+            // An unverified join claims nothing. A finished one is worth nothing without its room.
+            (None, _) => saved.status.stage == Stage::Unverified,
         };
         Ok((!is_in).then_some(join))
     }
@@ -300,11 +360,19 @@ impl Joins {
 
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
     pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), JobError> {
+        let mut replaced = Vec::new();
         for saved in saved::all(&self.rooms.context().losses)? {
             if saved.status.stage == Stage::Resident {
                 // Nothing erases redacted content from a copy that the promotion has left behind.
                 let copy = self.rooms.context().folder.current_state_file(&saved.status.room_id);
                 crate::member::remove_whole_state(&copy).map_err(JobError::unavailable)?;
+                // An earlier version has left a suspended membership behind too.
+                let (room_id, id) = (&saved.status.room_id, saved.status.event_id);
+                if self.members.is_suspended(room_id)
+                    || self.members.in_charge(room_id).is_some_and(|it| it.join() == id)
+                {
+                    replaced.push(self.members.end(room_id, Successor::Other));
+                }
             }
             // A known loss ends once the memberships that are there from the start are confirmed.
             if self.members.get(&saved.status.room_id).is_none()
@@ -314,7 +382,11 @@ impl Joins {
             }
             self.take_up(plain.clone(), saved);
         }
-        self.members.drop_left_over(&self.rooms.all());
+        let joins = self.clone();
+        self.parts.stop.spawn(async move {
+            futures::future::join_all(replaced).await;
+            joins.members.hand_own_events_to(joins.rooms.all());
+        });
         for entry in &self.rooms.context().settings.auto_join {
             self.parts.stop.spawn(automatic::join(self.clone(), plain.clone(), entry.clone()));
         }
@@ -356,7 +428,7 @@ impl Joins {
             return Ok(());
         }
         if !is_same || self.members.in_charge(&older.room_id).is_some() {
-            self.members.forget(&older.room_id).await?;
+            self.members.end(&older.room_id, Successor::Other).await?;
         }
         stages::remove_state_files(self, older).await
     }
@@ -420,7 +492,7 @@ impl Joins {
             };
             errors::blocking_job(delete).await?;
         }
-        self.members.forget(room_id).await.map_err(JobError::from)?;
+        self.members.end(room_id, Successor::None).await.map_err(JobError::from)?;
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
         let copy = self.rooms.context().folder.current_state_file(room_id);
         let delete = move |records: &mut _| {
@@ -486,7 +558,7 @@ impl Joins {
         room_id: &RoomId,
         user: &str,
         mut request: JoinRequest,
-        lapsed: Option<Arc<Join>>,
+        (lapsed, has_left): (Option<Arc<Join>>, bool),
     ) -> Result<Arc<Join>, JoinError> {
         if room_id.starts_with('#') {
             return Err(JoinError::Alias);
@@ -505,7 +577,8 @@ impl Joins {
             return Ok(join.clone());
         }
         let standing = self.rooms.get(room_id).map(|it| it.summary().standing);
-        if earlier.is_none() && matches!(standing, Some(Standing::Current | Standing::Consulting)) {
+        let is_held = matches!(standing, Some(Standing::Current | Standing::Consulting));
+        if earlier.is_none() && is_held && !has_left {
             return Err(JoinError::Held);
         }
         let is_contact = |name| self.is_contact(name);

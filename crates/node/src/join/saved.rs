@@ -14,6 +14,7 @@ use roomstate_store::copied::{self, JOINS};
 use roomstate_store::{Database, Losses};
 use serde::{Deserialize, Serialize};
 
+use super::goal::Goal;
 use super::verified::{Passed, SealedJoin, VerifiedJoin};
 use super::{JoinStatus, MAX_CONTACTS, Stage};
 use crate::witness::RoomWitnesses;
@@ -29,13 +30,8 @@ const MAX_KEPT_CONTACTS: usize = 3 * MAX_CONTACTS;
 pub struct SavedJoin {
     /// What the local API reports of the join.
     pub status: JoinStatus,
-    pub(crate) until: Stage,
-    /// Whether no request has said how far the join is to go.
-    #[serde(default)]
-    pub(super) is_until_open: bool,
-    /// Whether this server becomes a resident only because its witnesses have not vouched.
-    #[serde(default)]
-    pub(super) stands_in_for_member: bool,
+    #[serde(flatten)]
+    pub(crate) goal: Goal,
     room_version: u8,
     /// The signed join and the signed create event, as JSON.
     join: String,
@@ -64,9 +60,7 @@ impl SavedJoin {
     pub fn unverified(join: &Pdu, create: &Pdu, sender: &str, residents: Vec<ServerName>) -> Self {
         Self {
             status: JoinStatus::unverified(join, sender),
-            until: Stage::Resident,
-            is_until_open: false,
-            stands_in_for_member: false,
+            goal: Goal::RESIDENT,
             room_version: join.version().number(),
             join: join.to_json(),
             create: create.to_json(),
@@ -134,11 +128,11 @@ impl SavedJoin {
         self.notary_appointments.is_some()
     }
 
-    /// Takes up the contacts of a repeated request, while the join rests on a notary's word. They check that word
-    /// like the first ones. Says whether any is new.
+    /// Takes up the contacts of a repeated request, until the room is held. They serve the later stages and
+    /// check a notary's word like the first ones. Says whether any is new.
     pub(super) fn add_contacts(&mut self, via: &[ServerName]) -> bool {
         let new = BTreeSet::from_iter(via.iter().filter(|it| !self.contacts.contains(it)).cloned());
-        if new.is_empty() || !self.rests_on_notaries() || self.status.stage == Stage::Resident {
+        if new.is_empty() || !matches!(self.status.stage, Stage::Verified | Stage::WholeState) {
             return false;
         }
         // The oldest give way, but none of the first request.
@@ -149,6 +143,13 @@ impl SavedJoin {
         self.residents.extend(new.iter().cloned());
         self.contacts.extend(new);
         true
+    }
+
+    /// Takes a finished join back to before its history came.
+    pub(super) fn rewind(&mut self) {
+        let is_verified = matches!(&*self.status.basis, "witnesses" | "history");
+        self.status.stage = if is_verified { Stage::Verified } else { Stage::Unverified };
+        (self.status.entries_fetched, self.status.events_fetched) = (0, 0);
     }
 
     /// The join event and the create event.

@@ -1,25 +1,29 @@
 //! Taking one join through its stages.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
-use roomstate_protocol::join::residency::{HeadStart, Residence};
+use roomstate_protocol::join::residency::HeadStart;
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::remove_if_there;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
+use super::goal::{Circumstances, Goal};
 use super::newcomer::holders_of;
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
 use super::{cross_check, erasure, feeders};
 use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
-use crate::member::{Beginning, Member, Seed, remove_whole_state, seed_while_there};
-use crate::{JobError, errors};
+use crate::member::{
+    Beginning, Member, Seed, Successor, hand_own_events_to, remove_whole_state, seed_while_there,
+};
+use crate::{JobError, Standing, errors};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
     its user can talk. To talk at once, name witnesses that hold the room (--witness, or \
@@ -122,11 +126,13 @@ impl NewJoin {
                 let verified = saved.verified_join().ok();
                 let clocks = Some(parts.witnesses.clocks());
                 beginning = verified.as_ref().and_then(|it| membership::beginning(it, clocks));
-                saved.until = last_stage(&saved.status, request.until);
-                if let Some(verified) = verified.filter(|_| saved.until < Stage::Resident) {
+                if verified.is_some() {
+                    saved.goal = self.goal(joins, &saved.status);
+                }
+                if let Some(verified) = verified.filter(|_| saved.goal.until() < Stage::Resident) {
                     let feeders = feeders::find(&parts.client, &verified).await;
                     if feeders.is_empty() {
-                        (saved.until, saved.stands_in_for_member) = (Stage::Resident, true);
+                        saved.goal.reside_unasked();
                         saved.status.advice = Some(FEEDER_ADVICE.into());
                     }
                     saved.residents.splice(..0, feeders);
@@ -141,7 +147,6 @@ impl NewJoin {
             }
         };
         saved.distrusts_notaries = distrusts_notaries;
-        saved.is_until_open = request.until.is_none();
         saved.status.elapsed_ms = join.elapsed_ms();
         let _no_deletion = joins.deleting.read().await;
         joins.undelete(&join.room_id).await?;
@@ -149,10 +154,8 @@ impl NewJoin {
         if let Some(earlier) = earlier {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
             earlier.ended.cancel();
-            // The copy has missed the redactions since the earlier join ended.
-            let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
-            errors::blocking_job(move || remove_whole_state(&copy).map_err(JobError::unavailable))
-                .await?;
+            // They have missed the redactions since the earlier join ended.
+            remove_state_files(joins, join).await?;
         }
         match beginning {
             Some(beginning) => {
@@ -165,7 +168,10 @@ impl NewJoin {
                     member.prepare_to_send(transactions, holders.cloned().collect());
                 }
             }
-            None => drop(joins.members.forget(&join.room_id).await.map_err(JobError::from)?),
+            None => {
+                let ending = joins.members.end(&join.room_id, Successor::JoinOf(user.clone()));
+                ending.await.map_err(JobError::from)?;
+            }
         }
         // The copy is the one to keep, since it has no spare capacity.
         let kept = saved.clone();
@@ -184,31 +190,43 @@ impl NewJoin {
         saved.residents.extend(named.cloned());
         saved.residents.extend(holders.iter().cloned());
         saved.contacts = self.request.via.clone();
-        let mut seen = std::collections::BTreeSet::from([ServerName::from(joins.name())]);
+        let mut seen = BTreeSet::from([ServerName::from(joins.name())]);
         saved.residents.reverse();
         saved.residents.retain(|name| seen.insert(name.clone()));
         saved.residents.reverse();
         saved.status.held_by = holders.iter().cloned().collect();
-        saved.status.copies = joins
-            .residency
-            .replicas
-            .save_copies(&[saved.events()?.0.to_json().into()])
-            .await
-            .unwrap_or(0);
         saved.status.advice = saved.status.witnesses.is_empty().then(|| HISTORY_ADVICE.into());
-        saved.until = last_stage(&saved.status, self.request.until);
-        let has_witnesses = joins.parts.policy.is_some();
-        let meant =
-            stage_for(Residence::of(has_witnesses, saved.status.entries), self.request.until);
-        saved.stands_in_for_member = meant < saved.until;
+        saved.goal = self.goal(joins, &saved.status);
         // A contact may have overstated the room's size, and a room that is held already has to go on.
         let is_cheap = saved.status.entries
             < joins.rooms.context().settings.witnesses.notaries_from_entries
             || joins.rooms.get(&self.join.room_id).is_some();
         if saved.rests_on_notaries() && is_cheap {
-            saved.until = Stage::Resident;
+            saved.goal.reside_unasked();
         }
+        // No replica will hold a member's room, so its join would stay parked there. It is in the record.
+        let replicas = &joins.residency.replicas;
+        let copies = match saved.goal.until() {
+            Stage::Resident => replicas.save_copies(&[saved.events()?.0.to_json().into()]).await,
+            _ => replicas.save_records(None).await,
+        };
+        saved.status.copies = copies.unwrap_or(0);
         Ok(saved)
+    }
+
+    fn goal(&self, joins: &Joins, status: &JoinStatus) -> Goal {
+        let settings = &joins.rooms.context().settings.witnesses;
+        let earlier = self.earlier.as_ref().and_then(|it| it.read(|it| it.goal));
+        let circumstances = Circumstances {
+            entries: status.entries,
+            is_vouched: !status.witnesses.is_empty(),
+            has_witnesses: joins.parts.policy.is_some(),
+            may_use_notaries: settings.use_room_notaries
+                && status.entries >= settings.notaries_from_entries,
+            is_resident: joins.rooms.get(&status.room_id).is_some_and(|it| it.is_whole())
+                && !earlier.is_some_and(Goal::is_meant_as_member),
+        };
+        Goal::new(self.request.until, circumstances)
     }
 }
 
@@ -221,32 +239,54 @@ fn count_join(joins: &Joins, outcome: &Result<SavedJoin, JoinError>) {
     }
 }
 
-/// How far a join goes, given its user's wish.
-pub(super) fn last_stage(status: &JoinStatus, wish: Option<Stage>) -> Stage {
-    stage_for(Residence::of(!status.witnesses.is_empty(), status.entries), wish)
-}
-
-fn stage_for(residence: Residence, wish: Option<Stage>) -> Stage {
-    match residence {
-        Residence::Required => Stage::Resident,
-        Residence::ByDefault => wish.unwrap_or(Stage::Resident),
-        Residence::OnRequest => wish.unwrap_or(Stage::Verified),
-    }
-}
-
 /// Does all that follows stage 1, until the join is forgotten or made anew.
-///
-/// That may be for good, so each part has an allocation of its own, which is freed when it ends.
 pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join: Arc<Join>) {
+    if join.read(|it| it.status.stage) == Some(Stage::Resident) {
+        tokio::select! {
+            biased;
+            () = Box::pin(until_room_is_found_lacking(&joins, &join)) => {}
+            () = Box::pin(look_after(&joins, &plain, &join)) => return,
+        }
+        tracing::warn!(room = %join.room_id, "the room of a finished join is fetched again");
+        let _ = join.save(SavedJoin::rewind).await;
+    }
+    Box::pin(look_after(&joins, &plain, &join)).await;
+}
+
+/// A join's record can reach a replica before its room does, and so outlast it. This returns if the room is
+/// not whole here, and neither a replica nor the end of a loss will bring it.
+async fn until_room_is_found_lacking(joins: &Joins, join: &Join) {
+    let (rooms, room_id) = (&joins.rooms, &join.room_id);
+    joins.residency.replicas.until_heard().await;
+    while rooms.get(room_id).is_none_or(|it| !it.is_whole()) {
+        let is_settled = joins.residency.replicas.has_room_list()
+            && rooms.context().losses.unreadable(room_id).is_none()
+            && rooms.get(room_id).is_none_or(|it| it.summary().standing == Standing::Joining);
+        if is_settled
+            && rooms.require_not_deleted(room_id).is_ok()
+            && join.read(|it| it.status.withdrawn) == Some(None)
+        {
+            return;
+        }
+        sleep(Timers::DEFAULT.join.membership_check).await;
+    }
+    std::future::pending().await
+}
+
+/// That may be for good, so each part has an allocation of its own, which is freed when it ends.
+async fn look_after(joins: &Joins, plain: &Arc<dyn PlainJoins>, join: &Join) {
     let Some((stage, id)) = join.read(|it| (it.status.stage, it.status.event_id)) else { return };
     let (parts, unfinished) = (&joins.parts, || (stage < Stage::Resident).then(|| join.saved())?);
     let stages = async {
-        Box::pin(later_stages(&joins, &*plain, &join)).await;
+        Box::pin(later_stages(joins, &**plain, join)).await;
         let is_sound = |it: &SavedJoin| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
         if join.read(is_sound) == Some(true) {
-            Box::pin(watch_as_resident(&joins, &join)).await;
+            if stage < Stage::Resident {
+                joins.members.hand_own_events_to(Vec::from_iter(joins.rooms.get(&join.room_id)));
+            }
+            Box::pin(watch_as_resident(joins, join)).await;
         }
     };
     let upkeep = async {
@@ -255,18 +295,18 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
             // A member keeps this for good, and none of these tasks reads the evidence.
             verified.entries = Vec::new();
             verified.sealed.iter_mut().for_each(|it| it.certificate = Vec::new());
-            let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
+            let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), join, &verified);
             let fate = async {
                 if verified.sealed.is_none() {
-                    let loss = unwitnessed::watch_for_loss(parts, &join, &verified);
+                    let loss = unwitnessed::watch_for_loss(parts, join, &verified);
                     tokio::join!(
                         loss,
-                        unwitnessed::watch_for_denials(&parts.client, &join, &verified)
+                        unwitnessed::watch_for_denials(&parts.client, join, &verified)
                     );
                 }
             };
-            let denial = refusals::watch_as_member(parts, &joins.members, &join, &verified.join);
-            let spread = upkeep::spread(parts, &join, &verified);
+            let denial = refusals::watch_as_member(parts, &joins.members, join, &verified.join);
+            let spread = upkeep::spread(parts, join, &verified);
             join_all([spread.boxed(), fraud.boxed(), fate.boxed(), denial.boxed()]).await;
         }
     };
@@ -280,24 +320,25 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
                 member = begin.await.ok().flatten();
             }
         }
-        let check = Box::pin(cross_check::run(parts, &join, member.as_ref()));
+        let check = Box::pin(cross_check::run(parts, join, member.as_ref()));
         if let Some(member) = &member {
             let erase_and_check = async {
                 let turn = &joins.erasures_turn;
-                tokio::join!(erasure::follow_member(&join, member, &parts.records, turn), check);
+                tokio::join!(erasure::follow_member(join, member, &parts.records, turn), check);
                 std::future::pending().await
             };
             tokio::select! {
                 () = erase_and_check => {}
-                () = membership::look_after(member, &join, &joins.rooms) => {}
-                () = reside_if_never_fed(member, &join) => {}
+                () = membership::look_after(member, join, &joins.rooms) => {}
+                () = reside_if_never_fed(member, join) => {}
             }
-            Box::pin(watch_after_early_handover(&joins, &join, member)).await;
+            members.hand_own_events_to(Vec::from_iter(joins.rooms.get(&join.room_id)));
+            Box::pin(watch_after_early_handover(joins, join, member)).await;
         } else {
             check.await;
         }
     };
-    let erase = erasure::follow_room(&join, &joins.rooms);
+    let erase = erasure::follow_room(join, &joins.rooms);
     let parts = [stages.boxed(), upkeep.boxed(), membership.boxed(), erase.boxed()];
     join.ended.run_until_cancelled(join_all(parts)).await;
 }
@@ -347,10 +388,10 @@ async fn watch_after_early_handover(joins: &Joins, join: &Join, member: &Member)
 
 /// Has the join go on to stage 3 if this server cannot be a member, unless it was told to stay one.
 async fn reside_if_never_fed(member: &Member, join: &Join) {
-    if join.read(|it| it.is_until_open && it.until < Stage::Resident) == Some(true) {
+    if join.read(|it| it.goal.is_open() && it.goal.until() < Stage::Resident) == Some(true) {
         member.until_witnesses_are_absent().await;
         tracing::warn!(room = %join.room_id, "too few witnesses are in the room, so this server fetches its history");
-        let _ = join.save(|saved| saved.until = Stage::Resident).await;
+        let _ = join.save(|saved| saved.goal.reside_unasked()).await;
     }
     std::future::pending().await
 }
@@ -361,7 +402,9 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let is_lost = |it: &SavedJoin| it.status.withdrawn == Some(Withdrawal::Lost);
     // So may one that only a notary's word has ended.
     let is_in_doubt = |it: &SavedJoin| {
-        it.rests_on_notaries() && it.until == Stage::Resident && it.status.may_be_reinstated()
+        it.rests_on_notaries()
+            && it.goal.until() == Stage::Resident
+            && it.status.may_be_reinstated()
     };
     let goes_on = |it: &SavedJoin| {
         (it.status.error.is_none() || is_lost(it) || is_in_doubt(it))
@@ -375,9 +418,9 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
         let saved = join.read(|it| goes_on(it).then(|| Box::new(it.clone())));
         let Some(saved) = saved.flatten() else { return };
         // A member may wait for good, so it keeps nothing meanwhile.
-        if saved.until < Stage::WholeState && saved.status.stage == Stage::Verified {
+        if saved.goal.until() < Stage::WholeState && saved.status.stage == Stage::Verified {
             drop(saved);
-            join.until(|saved| saved.until >= Stage::WholeState).await;
+            join.until(|saved| saved.goal.until() >= Stage::WholeState).await;
             continue;
         }
         let outcome = match saved.status.stage {
@@ -409,7 +452,7 @@ async fn stages_2_and_3(
     join: &Join,
     verified: &VerifiedJoin,
 ) -> Result<(), JobError> {
-    join.until(|saved| saved.until >= Stage::WholeState).await;
+    join.until(|saved| saved.goal.until() >= Stage::WholeState).await;
     let stage_2 = async {
         loop {
             keep_whole_state(joins, join, verified).await?;
@@ -421,7 +464,8 @@ async fn stages_2_and_3(
             () = join.until(|saved| saved.contested.is_some()) => {}
             () = give_stage_2_its_head_start(join) => {}
         }
-        join.until(|saved| saved.until >= Stage::Resident).await;
+        join.until(|saved| saved.goal.until() >= Stage::Resident).await;
+        let verified = &with_present_residents(joins, join, verified);
         residency::run(&joins.residency, &joins.parts, join, verified).await
     };
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
@@ -431,9 +475,10 @@ async fn stages_2_and_3(
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
             cross_check::until_handed_over(join, &member).await;
-        } else if verified.notary_appointments.is_some() {
-            // The operator has turned the notaries off, which has suspended the membership.
-            joins.members.forget(&join.room_id).await?;
+        } else if let Some(room) = joins.rooms.get(&join.room_id) {
+            // A membership is suspended while the settings give it no witnesses.
+            joins.members.end(&join.room_id, Successor::Other).await?;
+            hand_own_events_to(&room, &joins.parts.records).await?;
         }
         // Whoever waits for this stage hears nothing after it, and the user may be out by now.
         if let Some(room) = joins.rooms.get(&join.room_id)
@@ -465,9 +510,14 @@ async fn keep_whole_state(
     // Residents refuse the chunks to a server that is out of the room.
     let state = loop {
         join.until(|saved| saved.status.withdrawn.is_none()).await;
+        if let Some(member) = joins.members.in_charge(&join.room_id) {
+            member.until_taking_part().await;
+        }
+        let contacts = join.read(|it| it.contacts.clone()).unwrap_or_default();
+        let verified = &with_present_residents(joins, join, verified);
         tokio::select! {
             state = whole_state::fetch(&joins.parts, path.clone(), join, verified) => break state?,
-            () = join.until(|saved| saved.status.withdrawn.is_some()) => {}
+            () = join.until(|it| it.status.withdrawn.is_some() || it.contacts != contacts) => {}
         }
     };
     *join.state_file.lock() = Some(state.clone());
@@ -481,7 +531,7 @@ async fn keep_whole_state(
     let copying = async {
         tokio::select! {
             biased;
-            _ = join.until(|saved| saved.until > Stage::WholeState) => {}
+            _ = join.until(|saved| saved.goal.until() > Stage::WholeState) => {}
             () = member.keep_whole_state(copy, verified.join.prev_events().into(), seed) => {}
         }
         std::future::pending().await
@@ -491,6 +541,22 @@ async fn keep_whole_state(
         never = copying => never,
         () = member.until_state_files_are_outdated() => Ok(()),
     }
+}
+
+/// The residents of the day of the join may be long gone.
+fn with_present_residents(
+    joins: &Joins,
+    join: &Join,
+    verified: &VerifiedJoin,
+) -> Box<VerifiedJoin> {
+    let named = join.read(|it| it.residents.clone()).unwrap_or_default();
+    let mut others = BTreeSet::from_iter(joins.rooms.context().settings.witnesses.servers.clone());
+    others.extend(joins.members.get(&join.room_id).iter().flat_map(|it| it.residents()));
+    others.retain(|name| !named.contains(name) && joins.is_contact(name));
+    Box::new(VerifiedJoin {
+        residents: others.into_iter().chain(named).collect(),
+        ..verified.clone()
+    })
 }
 
 pub(super) async fn remove_state_files(joins: &Joins, join: &Join) -> Result<(), JobError> {

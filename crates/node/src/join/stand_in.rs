@@ -1,4 +1,4 @@
-//! A server that was meant to be a member, and is a resident because its witnesses did not vouch.
+//! A server that was meant to be a member, and has had to become a resident.
 //!
 //! Its operator has no reason to give it replicas, since a member's events do not depend on its own
 //! disk. So neither may this server's.
@@ -24,7 +24,7 @@ impl Joins {
     pub async fn save_as_a_member_would(&self, event: &Pdu) -> Result<(), JobError> {
         let room_id = event.room_id().into();
         let saved = self.get(&room_id).ok().and_then(|join| join.saved());
-        let Some(saved) = saved.filter(|it| it.stands_in_for_member) else { return Ok(()) };
+        let Some(saved) = saved.filter(|it| it.goal.is_meant_as_member()) else { return Ok(()) };
         let witnesses = &self.rooms.context().settings.witnesses.servers;
         let room =
             self.rooms.get(&room_id).ok_or_else(|| JobError::overloaded("the room is gone"))?;

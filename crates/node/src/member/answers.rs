@@ -20,8 +20,8 @@ use roomstate_store::Database;
 use tokio::time::timeout;
 
 use super::paging::Wanted;
-use super::progress::ANCHORS;
-use super::{Inner, Member, MemberError, TIMERS, View, entries};
+use super::progress::{ANCHORS, ids_of};
+use super::{Ending, Inner, Member, MemberError, TIMERS, View, entries};
 use crate::witness::Inquiry;
 
 /// A state with its certificate.
@@ -54,8 +54,8 @@ impl Member {
 
     /// The state before an event, or after some heads.
     pub async fn state_at(&self, at: &At) -> Result<Proven, MemberError> {
-        if self.ending() == Some(super::Ending::Refuted) {
-            return Err(MemberError::Refuted);
+        if let Some(ending @ (Ending::Refuted | Ending::Lost)) = &self.ending() {
+            return Err(ending.into());
         }
         let At::Event(id) = at else {
             let is_current =
@@ -146,6 +146,14 @@ impl Member {
         Ok(self.entries_with_own(&[(event_type, key)]).await?.pop())
     }
 
+    /// The membership of one of our users. A join that is at hand needs no request: the feed shows its end.
+    pub(crate) async fn membership_of(&self, user: &str) -> Result<Option<Pdu>, MemberError> {
+        match self.known_entry("m.room.member", user) {
+            Some(known) => Ok(Some(known)),
+            None => self.entry("m.room.member", user).await,
+        }
+    }
+
     /// The view once the feed has brought the join, or an error if that takes too long.
     pub(super) async fn current_view(&self) -> Result<View, MemberError> {
         let followed = self.until(|view @ View { progress, .. }| {
@@ -193,6 +201,12 @@ impl Member {
 
     async fn fetch_event(&self, anchor: &Anchor) -> Result<SealedEvent, MemberError> {
         let progress = self.view.borrow().progress.clone();
+        // Residents give a removed server only the ancestors of its removal.
+        if let Some((last, _)) = &progress.last_readable
+            && self.ancestors_among(&ids_of(anchor.claim.links()), last).await?.is_empty()
+        {
+            return Err(MemberError::Removed);
+        }
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
         let wanted = Wanted { from: anchor.claim.links(), held: &[], limit: 1, at, state_hash };
         self.page(wanted).await?.events.pop().ok_or(MemberError::UnknownEvent)

@@ -20,7 +20,7 @@ impl Member {
     /// Waits for all that the witnesses have now, if a draft could undo a membership among that.
     pub(super) async fn until_fit_for(&self, draft: &Draft) -> Result<(), MemberError> {
         match draft.condition.guards_a_membership() {
-            true => self.until_confirmed(&self.create.id(), now().time).await,
+            true => self.until_confirmed(&self.create, now().time).await,
             false => Ok(()),
         }
     }

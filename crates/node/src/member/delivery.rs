@@ -9,19 +9,19 @@ use std::io;
 use rand::SeedableRng;
 use roomstate_certificate::{At, Link};
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::ClientError;
-use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
-use roomstate_protocol::join::ChosenBy;
+use roomstate_protocol::feed::wire::{Delivery, Receipt};
 use roomstate_protocol::{Backoff, Random};
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
+use super::ending::Successor;
 use super::outgoing::{Outgoing, acknowledged, committed};
 use super::paging::Wanted;
-use super::progress::{LEFT_OVER, OUTBOX};
+use super::progress::{OUTBOX, OWED};
 use super::quorum::Requests;
-use super::{Inner, Member, MemberError, TIMERS, View, own_joins, transactions};
+use super::{Inner, Member, MemberError, TIMERS, View, own_copies, own_joins, transactions};
 
 /// So many events that were given up are remembered, for the requests that still wait for them.
 const MAX_GIVEN_UP: usize = 4096;
@@ -31,16 +31,16 @@ const ROUNDS: usize = 2;
 
 /// The event at which a witness has stopped, and why.
 #[derive(Clone)]
-struct Refusal {
-    event: EventId,
+pub(super) struct Refusal {
+    pub event: EventId,
     reason: String,
     /// No honest server takes it, whatever the room's state.
-    is_invalid: bool,
+    pub is_invalid: bool,
 }
 
 /// What `threshold` witnesses have done with some events.
-enum Outcome {
-    Saved,
+pub(super) enum Outcome {
+    Saved(Vec<ServerName>),
     Refused(Refusal),
 }
 
@@ -56,14 +56,16 @@ impl View {
         let confirmed = self.outbox.drain(..last.map_or(0, |last| last + 1));
         Vec::from_iter(confirmed).iter().try_for_each(|event| {
             own_joins::note(member, database, &event.pdu)?;
+            own_copies::keep(member, database, self, &event.pdu)?;
             forget(member, database, event)
         })
     }
 }
 
 impl Member {
-    /// Returns once `threshold` witnesses have saved an event of the outbox.
+    /// Returns once `threshold` witnesses have saved one of our events.
     pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
+        let was_outgoing = self.view.borrow().outgoing(id).is_some();
         let mut failure = "the witnesses refuse it for now".to_owned();
         let delivering = async {
             for _ in 0..ROUNDS {
@@ -86,7 +88,8 @@ impl Member {
         if timeout(TIMERS.feed.member_patience, delivering).await.is_err() {
             failure = "they have not answered in time".into();
         }
-        self.fate_of(id).unwrap_or(Err(MemberError::Undelivered(*id, failure)))
+        self.fate_of(id).unwrap_or(Err(MemberError::Undelivered(*id, failure)))?;
+        if was_outgoing { Ok(()) } else { Box::pin(self.deliver_if_owed(*id)).await }
     }
 
     fn is_saved(&self, event: &Outgoing) -> bool {
@@ -125,7 +128,7 @@ impl Member {
     }
 
     /// Asks so many witnesses `at_once`, and all the others if one fails, refuses or is slow.
-    async fn hand_to_enough(
+    pub(super) async fn hand_to_enough(
         &self,
         (mut witnesses, at_once): (Vec<ServerName>, usize),
         events: &[Outgoing],
@@ -160,8 +163,8 @@ impl Member {
             }
         }
         tracing::debug!(room = %self.room_id(), ?savers, "delivered");
-        self.contacts.lock().recipients = savers;
-        Ok(Outcome::Saved)
+        self.contacts.lock().recipients = savers.clone();
+        Ok(Outcome::Saved(savers))
     }
 
     /// Delivers to one witness those of the events that it has not saved.
@@ -201,8 +204,7 @@ impl Member {
         .await
     }
 
-    /// Whether the heads lead to an event, as far as a resident says. A lie only makes our next
-    /// event fail to cite it.
+    /// Whether the heads lead to an event, as far as a resident says.
     async fn is_below_heads(&self, event: &[Link]) -> bool {
         let progress = self.view.borrow().progress.clone();
         let (at, Ok(state_hash)) = (&progress.at(), progress.parsed_state_hash()) else {
@@ -247,7 +249,7 @@ fn give_up(
         }
         let failure = match *is_invalid && event.pdu.id() != *refused {
             true => MemberError::BehindRefused,
-            false => MemberError::Forbidden(reason.clone()),
+            false => MemberError::Refused(event.pdu.id(), reason.clone()),
         };
         let mut given_up = member.given_up.lock();
         if given_up.len() == MAX_GIVEN_UP {
@@ -288,87 +290,63 @@ async fn offer_again(member: &Member) {
         // not merged yet, and later events must go on citing it.
         if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
             let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
-                view.confirm(member, database, |id| *id == newest)
+                view.confirm(member, database, |id| *id == newest)?;
+                // No signed heads have shown that, so the witnesses are asked.
+                view.progress.own.note_jump();
+                Ok(())
             };
             return drop(member.write(confirm).await);
         }
-        // A notary may have been banned, and then nobody takes the event from it.
-        if member.chosen_by() == ChosenBy::Operator {
-            return;
-        }
     }
-    // Whoever has said that it has them may have lost them, and comes last.
+    // Whoever has said that it has them may have lost them or been banned, and comes last.
     let mut witnesses = Vec::from_iter(member.witnesses());
     witnesses.sort_by_key(|name| oldest.saved_by.iter().position(|it| it == name));
     let all = Vec::from_iter(outbox.iter().map(|event| Outgoing::new(event.pdu.clone())));
     let asked = (witnesses, member.policy.threshold());
-    match signed {
-        // One notary has signed for them, so another's refusal gives none up.
-        Ok(_) => drop(member.hand_to_enough(asked, &all, committed(&outbox)).await),
-        Err(_) => drop(member.offer(asked, &all, committed(&outbox)).await),
+    let offered = match signed {
+        // Enough witnesses have signed for them, so others' refusals give none up.
+        Ok(_) => member.hand_to_enough(asked, &all, committed(&outbox)).await.map(drop),
+        Err(_) => member.offer(asked, &all, committed(&outbox)).await,
+    };
+    if offered.is_err() {
+        member.relay_ancestors(&Vec::from_iter(all.into_iter().map(|it| it.pdu))).await;
     }
 }
 
-/// Keeps the acknowledged events of a membership that a new join replaces.
-pub(super) fn leave_over(member: &Inner, database: &mut Database, view: &View) -> io::Result<()> {
-    let events = &view.outbox[..acknowledged(&view.outbox)];
-    for Outgoing { pdu, .. } in &view.outbox[events.len()..] {
+/// Sees to the outbox of a membership that ends. The retry of each event that is dropped gets a refusal. Unless the
+/// operator forgets the join, those stay owed that may have been acknowledged, or whose users have stayed.
+pub(super) fn leave_over(
+    member: &Inner,
+    database: &mut Database,
+    view: &View,
+    successor: &Successor,
+) -> io::Result<()> {
+    let has_stayed = |it: &&Outgoing| {
+        matches!(successor, Successor::JoinOf(user) if user != it.pdu.sender())
+            && view.progress.ending.is_none()
+    };
+    let saved = acknowledged(&view.outbox);
+    let staying = view.outbox[saved..].iter().take_while(has_stayed).count();
+    let (events, unsaved) = view.outbox.split_at(saved + staying);
+    for Outgoing { pdu, .. } in unsaved {
         transactions::note_refusal(member, database, pdu, "this server had left the room")?;
+    }
+    if *successor == Successor::None {
+        let unsure = events.iter().filter(|it| !member.policy.is_met_by(&it.saved_by));
+        let owed = own_copies::read_all(&member.create, database, OWED)?;
+        return unsure.map(|it| &it.pdu).chain(&owed).try_for_each(|event| {
+            transactions::note_refusal(
+                member,
+                database,
+                event,
+                "the operator has forgotten the join",
+            )
+        });
     }
     if events.iter().all(|event| event.pdu.id() == view.progress.join) {
         return Ok(());
     }
     events.iter().try_for_each(|Outgoing { pdu, .. }| {
-        database.put(LEFT_OVER, &member.tables.key(pdu.id().as_bytes()), pdu.to_json().as_bytes())
+        database.put(OWED, &member.tables.key(pdu.id().as_bytes()), pdu.to_json().as_bytes())
     })
-}
-
-/// Has those events offered, if there are any.
-pub(super) async fn look_for_left_over(member: Member) {
-    if member.read(left_over).await.is_ok_and(|events| !events.is_empty()) {
-        member.spawn(offer_left_over(member.clone()));
-    }
-}
-
-/// Offers those events until enough witnesses have them. No new event cites them, since they lie
-/// before the removal.
-async fn offer_left_over(member: Member) {
-    let (mut backoff, mut random) =
-        (Backoff::new(&TIMERS.feed.member_offer), Random::from_rng(&mut rand::rng()));
-    let mut witnesses = Vec::from_iter(member.witnesses());
-    while let Ok(events) = member.read(left_over).await
-        && !events.is_empty()
-    {
-        let asked = (witnesses.clone(), member.policy.threshold());
-        let outcome = member.hand_to_enough(asked, &events, events.len()).await;
-        let invalid = match outcome {
-            Ok(Outcome::Refused(Refusal { event, is_invalid: true, .. })) => Some(event),
-            _ => None,
-        };
-        let mut done = Vec::from_iter(invalid);
-        for id in events.iter().map(|event| event.pdu.id()) {
-            match member.ask_witnesses(&At::Event(id)).await {
-                Ok(_) => done.push(id),
-                Err(_) => break,
-            }
-        }
-        let delete = move |member: &Inner, database: &mut Database, _: &mut View| {
-            let mut keys = done.iter().map(|id| member.tables.key(id.as_bytes()));
-            keys.try_for_each(|key| database.delete(LEFT_OVER, &key))
-        };
-        let _ = member.write(delete).await;
-        witnesses.rotate_left(1);
-        sleep(backoff.fail(&mut random)).await;
-    }
-}
-
-/// As many of them as fit in a delivery, ancestors first.
-fn left_over(member: &Inner, database: &mut Database, _: &View) -> io::Result<Vec<Outgoing>> {
-    let (tag, mut events) = (member.tables.key([]), Vec::new());
-    database.each(LEFT_OVER, |key, json| {
-        if key.starts_with(&tag) {
-            events.extend(Pdu::parse(json, member.create.version()));
-        }
-    })?;
-    Ok(Outgoing::restored(events).into_iter().take(MAX_DELIVERED).collect())
 }

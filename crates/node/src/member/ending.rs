@@ -13,8 +13,21 @@ pub enum Ending {
     Removed(Option<String>),
     /// The join has been shown to be wrong, so nothing that followed from it can be trusted.
     Refuted,
+    /// Nobody gives the events that a notary has signed. They may be invented, or beyond a partition.
+    Lost,
     /// This server has become a resident.
     Resident(#[serde(with = "shared")] Arc<Handover>),
+}
+
+/// What takes the place of a membership that is erased.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Successor {
+    /// The operator has forgotten the join.
+    None,
+    /// A new join by this user.
+    JoinOf(String),
+    /// The room, or a join that a replica has handed back.
+    Other,
 }
 
 /// What lets a client that follows the timeline carry on from a member's to a resident's.

@@ -37,6 +37,14 @@ pub enum MemberError {
     /// The join has been shown to be wrong. It becomes a 403.
     #[error("this server's join of that room was wrong, and is withdrawn. It can join again")]
     Refuted,
+    /// Nobody gives the events that the join rests on. It becomes a 503.
+    #[error(
+        "no server in reach has the events that this server's join of that room rests on. It goes on asking, and can join again"
+    )]
+    Lost,
+    /// The witnesses have refused an event, which another may have taken. It becomes a 403.
+    #[error("{1}")]
+    Refused(EventId, String),
     /// The room has taken over, and should be asked instead. It becomes a 503.
     #[error("this server has just become a resident of that room")]
     Resident,
@@ -68,6 +76,7 @@ impl From<&Ending> for MemberError {
         match ending {
             Ending::Removed(_) => Self::Removed,
             Ending::Refuted => Self::Refuted,
+            Ending::Lost => Self::Lost,
             Ending::Resident(_) => Self::Resident,
         }
     }
@@ -108,11 +117,13 @@ impl From<MemberError> for MatrixError {
             | MemberError::Unanswered(_)
             | MemberError::BehindRefused
             | MemberError::LacksOwnEvent
+            | MemberError::Lost
             | MemberError::Stopping
             | MemberError::Resident => Self::unavailable(error, TIMERS.retry_hint),
             MemberError::Undelivered(id, _) => {
                 Self::unavailable(&error, TIMERS.retry_hint).with("event_id", id.to_string())
             }
+            MemberError::Refused(id, _) => Self::forbidden(&error).with("event_id", id.to_string()),
             MemberError::OutboxFull => Self::overloaded(error, TIMERS.retry_hint),
             MemberError::Removed | MemberError::Refuted | MemberError::Forbidden(_) => {
                 Self::forbidden(error)

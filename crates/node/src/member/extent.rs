@@ -14,6 +14,9 @@ pub(super) struct Extent {
     /// The newest timestamp among the events that have left it, or the time at which they did.
     #[serde(default)]
     pub forgotten_until_ms: i64,
+    /// The same among those of which not even the ID is left.
+    #[serde(default)]
+    pub unknown_until_ms: Option<i64>,
 }
 
 /// A place in a member's timeline.
@@ -26,7 +29,13 @@ pub struct Cursor {
 
 impl Extent {
     pub fn new() -> Self {
-        Self { epoch: rand::random(), first: 0, next: 0, forgotten_until_ms: 0 }
+        Self {
+            epoch: rand::random(),
+            first: 0,
+            next: 0,
+            forgotten_until_ms: 0,
+            unknown_until_ms: None,
+        }
     }
 
     /// Whether it may have had this event, and no longer knows.

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, BoxFuture, abortable, join_all};
 use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
@@ -181,6 +182,16 @@ impl Member {
         self.look_for_ban_holders(signers);
     }
 
+    /// Whether a new frame cites events that neither it nor the timeline has. The way from an entry to a
+    /// message that precedes it may then lie outside the frame.
+    async fn has_holes(&self, frame: &Frame, heads: &[Link]) -> Result<bool, Miss> {
+        let (events, heads) = (frame.events.clone(), heads.to_vec());
+        let look = move |member: &Inner, database: &mut Database, view: &View| {
+            Restrictions::between(member, database, &view.progress.head_ids(), &events, &heads)
+        };
+        Ok(self.read(look).await? == Restrictions::Unknown)
+    }
+
     /// A feeder signs its updates, and its key takes as long to fetch as its feed does. Each resident is
     /// `tried` once, since every failure lengthens the pause before it is asked for its key again.
     fn fetch_key_early(&self, resident: &ServerName, tried: &mut HashSet<ServerName>) {
@@ -195,13 +206,21 @@ impl Member {
 impl Inner {
     fn subscription(&self, feeder: &ServerName) -> Subscription {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
-        let (trusted, threshold) = (trusted.take(MAX_WITNESSES).collect(), self.policy.threshold());
+        let (trusted, threshold) = (trusted.collect(), self.policy.threshold());
         let mut witnesses = self.contacts.lock().usable(feeder, trusted, threshold);
+        let recipients = self.contacts.lock().recipients.clone();
         let fed_until_ms = self.contacts.lock().fed_until_ms;
         let View { progress, ban_holders, .. } = &*self.view.borrow();
         // Our heads may be lost for good, and then only their holders can move us on.
         if std::mem::take(&mut self.contacts.lock().needs_ban_holders) {
             ban_holders.narrow(&mut witnesses, feeder, threshold);
+        }
+        // Those that were lately in the room go first, and the others take turns.
+        if witnesses.len() > MAX_WITNESSES {
+            let signers = progress.signers();
+            witnesses.shuffle(&mut rand::rng());
+            witnesses.sort_by_key(|it| !signers.contains(it) && !recipients.contains(it));
+            witnesses.truncate(MAX_WITNESSES);
         }
         Subscription {
             follows_policy: true,
@@ -462,6 +481,10 @@ async fn try_to_take(
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<bool, Miss> {
     let (finding, frame) = (&checked.verified.finding, &mut checked.frame);
+    if !frame.forbidden.is_empty() && member.has_holes(frame, &checked.verified.seals).await? {
+        let forbidden = std::mem::take(&mut frame.forbidden).into_iter();
+        frame.of_former_members.extend(forbidden.map(|(id, entry)| (id, Some(entry))));
+    }
     // Only power levels that come in the frame can descend from messages which they forbid.
     let has_levels = frame.events.iter().any(|it| Some(it.pdu.id()) == frame.power_levels);
     if has_levels || !frame.of_former_members.is_empty() {
@@ -517,6 +540,7 @@ fn take(
 
     if how == Move::Jump {
         member.doubt_own_joins();
+        view.progress.own.note_jump();
     }
     let heads = events.iter().filter(|event| finding.at.events().contains(&event.pdu.id()));
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);

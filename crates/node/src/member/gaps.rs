@@ -21,7 +21,7 @@ use super::ending::Ending;
 use super::entries::{entry_at, entry_of};
 use super::extent::LARGEST_GAP;
 use super::paging::Wanted;
-use super::progress::{Gap, Part, Progress, ids_of};
+use super::progress::{Gap, OWED, OWN_COPIES, Part, Progress, ids_of};
 use super::redactions::Reaches;
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
@@ -233,8 +233,10 @@ pub(super) async fn keep_filling(member: &Member, part: Part) {
     let (mut random, mut filler) = (Random::from_rng(&mut rand::rng()), Filler::default());
     loop {
         filler.has_failed &= member.view.borrow().progress.gaps[part as usize].is_some();
-        member.until(|view| view.progress.gaps[part as usize].as_ref().map(drop)).await;
-        if part == Part::Old {
+        let count =
+            |view: &View| Some(view.progress.gaps[part as usize].as_ref()?.from.seals.len());
+        // Any user can cite very many old events, and each update stores those links until they are settled.
+        if member.until(count).await <= MAX_PAGE_STARTS && part == Part::Old {
             sleep(TIMERS.feed.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
         }
         filler.source = None;
@@ -272,7 +274,8 @@ async fn fill_some(member: &Member, part: Part, filler: &mut Filler) -> Option<D
     let mut page = page?;
     tracing::debug!(?source, ?part, events = page.frame.events.len(), "a page of a gap has come");
     let reaches = member.judge_page(&wanted, &mut page.frame).await.ok()?;
-    let (bytes, is_last) = (page.bytes, page.frame.events.is_empty());
+    let is_last = page.frame.events.is_empty() && from.len() <= MAX_PAGE_STARTS;
+    let bytes = page.bytes;
     // One backdated event must not slow down the newer ones behind it.
     let is_old = |it: &SealedEvent| it.pdu.origin_server_ts() < progress.joined_ms;
     let can_wait = part == Part::Old && page.frame.events.first().is_some_and(is_old);
@@ -399,7 +402,7 @@ fn narrow_gap(
     let passed_over =
         view.progress.narrow(part, asked, Filled { events: ids, new, lacking, old, older });
 
-    let is_too_large = |gap: &mut Gap| gap.fetched.max(gap.from.seals.len()) > LARGEST_GAP;
+    let is_too_large = |gap: &mut Gap| gap.fetched > LARGEST_GAP;
     if view.progress.gaps[part as usize].take_if(is_too_large).is_some() {
         tracing::warn!(
             room = member.create.room_id(),
@@ -418,6 +421,8 @@ pub(super) fn leave_unfilled(
 ) -> io::Result<()> {
     view.progress.timeline.skip();
     (view.progress.has_erased, view.progress.outdates_state_files) = (true, true);
+    member.tables.owe_all(database, OWN_COPIES)?;
+    view.owed = member.tables.count(database, OWED)?;
     timeline::prune(member, database, &mut view.progress.timeline, 0)
 }
 
@@ -431,15 +436,6 @@ mod tests {
 
     fn link(byte: u8) -> BTreeSet<Link> {
         BTreeSet::from([Link { id: id(byte), seal: Hash([0; 32]) }])
-    }
-
-    fn without_gaps() -> Progress {
-        let stored = serde_json::json!({
-            "join": id(0), "heads": Checkpoint { create: id(0), seals: link(0).into_iter().collect() },
-            "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
-            "joined_ms": 0, "gaps": [null, null], "residents": [],
-        });
-        serde_json::from_value(stored).unwrap()
     }
 
     /// A page that brings these events and nothing to go on with, or finds them older than its gap.
@@ -456,7 +452,7 @@ mod tests {
     #[test]
     fn only_the_heads_from_before_all_open_gaps_settle_a_link() {
         for (first, old) in [(Part::Old, link(1)), (Part::Recent, link(2))] {
-            let mut progress = without_gaps();
+            let mut progress = Progress::at_head(id(0));
             progress.widen_gaps(link(1), &old, &[id(10)]);
             progress.widen_gaps(link(2), &old, &[id(20)]);
 
@@ -473,7 +469,7 @@ mod tests {
 
     #[test]
     fn a_feed_that_adds_a_link_during_each_page_starves_no_other_and_makes_no_gap_large() {
-        let mut progress = without_gaps();
+        let mut progress = Progress::at_head(id(0));
         progress.widen_gaps(&link(1) | &link(2), &link(0), &[id(10)]);
         for (added, brought, passed_over) in [(3, &[2][..], link(1)), (4, &[1, 3], BTreeSet::new())]
         {
@@ -486,7 +482,7 @@ mod tests {
 
     #[test]
     fn links_that_move_to_a_newer_gap_keep_the_heads_from_before_their_own() {
-        let mut progress = without_gaps();
+        let mut progress = Progress::at_head(id(0));
         let old_held = |it: &Progress| it.gaps[Part::Old as usize].clone().unwrap().held;
         progress.widen_gaps(link(1), &link(1), &[id(20)]);
         progress.widen(Part::Old, link(2), (&[id(10)], 3));

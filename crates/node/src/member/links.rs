@@ -8,9 +8,8 @@ use std::io;
 use roomstate_event::EventId;
 use roomstate_store::Database;
 
-use super::entries::{entry_at, entry_of};
-use super::extent::Extent;
-use super::{Ending, Inner, Member, MemberError, View};
+use super::entries::entry_of;
+use super::{Ending, Inner, Member, MemberError};
 
 /// Event IDs without values. They outlast the membership.
 const TABLE: &str = "member links";
@@ -43,19 +42,6 @@ impl Member {
         })
         .await
     }
-}
-
-/// The events that are not noted as they are linked to.
-pub(super) fn in_timeline(
-    member: &Inner,
-    database: &mut Database,
-    view: &View,
-) -> io::Result<Vec<EventId>> {
-    let (Extent { first, next, .. }, mut ids) = (view.progress.timeline, view.progress.head_ids());
-    for position in first..next {
-        ids.extend(entry_at(member, database, position)?.map(|entry| entry.event.pdu.id()));
-    }
-    Ok(ids)
 }
 
 pub(super) fn note(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<()> {

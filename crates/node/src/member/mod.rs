@@ -18,13 +18,19 @@ mod entries;
 mod error;
 mod extent;
 mod following;
+mod forgotten;
 mod gaps;
+mod handover;
 mod invites;
 mod last_pages;
+mod left_branch;
 mod links;
 mod notaries;
 mod outgoing;
+mod owed;
+mod own_copies;
 mod own_joins;
+mod own_tips;
 mod paging;
 mod parents;
 mod plans;
@@ -67,10 +73,12 @@ use utoipa::ToSchema;
 
 pub use self::answers::Proven;
 pub use self::ending::Ending;
+pub(crate) use self::ending::Successor;
 pub use self::error::MemberError;
 pub(crate) use self::extent::Cursor;
 use self::outgoing::Outgoing;
-use self::progress::{Part, Progress, Tables};
+pub(crate) use self::own_copies::hand_to as hand_own_events_to;
+use self::progress::{OUTBOX, OWED, Part, Progress, Tables};
 pub use self::reading::{Snapshot, StoredEvent};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
@@ -195,6 +203,8 @@ struct View {
     heard: BTreeMap<ServerName, Time>,
     /// Our events that the witnesses may not have yet, ancestors first.
     outbox: Vec<Outgoing>,
+    /// How many others of our events the heads do not lead to.
+    owed: usize,
 }
 
 /// How this server stands in a room of which it is a member.
@@ -298,7 +308,7 @@ impl Members {
         // One after another, since each takes a thread to read its rows.
         services.context.stop.spawn(async move {
             for member in all {
-                delivery::look_for_left_over(member).await;
+                member.count_owed().await;
             }
         });
         for (index, witness) in
@@ -320,8 +330,10 @@ impl Members {
         }
         let policy = self.policy_of(&beginning.create, &beginning.notary_appointments);
         let Some(policy) = policy else { return Ok(None) };
-        if let Some(earlier) = earlier {
-            earlier.erase(delivery::leave_over).await?;
+        let successor = Successor::JoinOf(beginning.join.sender().into());
+        match earlier {
+            Some(earlier) => earlier.erase(successor).await?,
+            None => self.end(&beginning.create.room_id().into(), successor).await?,
         }
         Ok(Some(self.begin_under(policy, beginning)))
     }
@@ -333,22 +345,6 @@ impl Members {
         {
             self.begin_under(policy, beginning);
         }
-    }
-
-    /// Erases the events that a lost membership has left over, where this server has become a resident.
-    /// No membership begins again there, so nothing would offer them, and no redaction would reach them.
-    pub(crate) fn drop_left_over(&self, rooms: &[crate::RoomHandle]) {
-        let is_member =
-            |room_id: &RoomId| self.get(room_id).is_some() || self.is_suspended(room_id);
-        let rooms = rooms.iter().filter(|it| it.is_whole() && !is_member(it.room_id()));
-        let tables = Vec::from_iter(rooms.map(|it| Tables::of(it.create())));
-        let records = self.services.context.records.clone();
-        self.services.context.stop.spawn(async move {
-            let deleted = records.run(move |it| progress::delete_left_over(it, &tables));
-            if deleted.await.unwrap_or(false) {
-                records.scrub().await;
-            }
-        });
     }
 
     fn begin_under(&self, policy: RoomWitnesses, beginning: Beginning) -> Member {
@@ -368,22 +364,37 @@ impl Members {
         member.store_beginning();
         self.insert(member.clone());
         member.start();
-        member.spawn(delivery::look_for_left_over(member.clone()));
+        member.spawn(member.clone().count_owed());
         member
     }
 
-    /// Ends a membership, and erases all that was kept of it but its erasures and the hashes of its transaction IDs.
-    pub async fn forget(&self, room_id: &RoomId) -> Result<bool, MemberError> {
-        if let Some(tables) = { self.suspended.lock().remove(room_id) } {
-            self.services.context.records.run(move |it| tables.erase_suspended(it)).await?;
-            return Ok(true);
+    /// Ends a membership at once. The result erases all that was kept of it but its erasures, the hashes of its
+    /// transaction IDs, and the events that it owes a successor.
+    pub(crate) fn end(
+        &self,
+        room_id: &RoomId,
+        successor: Successor,
+    ) -> impl Future<Output = Result<(), MemberError>> + use<> {
+        let suspended = self.suspended.lock().remove(room_id);
+        let (member, records) =
+            (self.by_room.write().remove(room_id), self.services.context.records.clone());
+        self.services.memberships.fetch_sub(member.iter().len(), Ordering::Relaxed);
+        async move {
+            if let Some(tables) = suspended {
+                let erase = move |database: &mut Database| {
+                    tables.owe_all(database, OUTBOX)?;
+                    tables.erase(database)?;
+                    tables.retain(database, OWED, |_, _| successor != Successor::None)
+                };
+                records.run(erase).await?;
+            } else if let Some(member) = member {
+                member.erase(successor).await?;
+            } else {
+                return Ok(());
+            }
+            records.scrub_soon();
+            Ok(())
         }
-        let Some(member) = self.by_room.write().remove(room_id) else { return Ok(false) };
-        self.services.memberships.fetch_sub(1, Ordering::Relaxed);
-        let drop_left_over = |member: &Inner, database: &mut Database, _: &View| {
-            member.tables.retain(database, progress::LEFT_OVER, |_| false)
-        };
-        member.erase(drop_left_over).await.map(|()| true)
     }
 
     /// Whether a membership of the room is stored, and waits for the settings to name witnesses.
@@ -427,6 +438,7 @@ impl Members {
             ban_holders,
             heard: BTreeMap::new(),
             outbox,
+            owed: 0,
         }
     }
 
@@ -461,6 +473,7 @@ impl View {
             ban_holders: BanHolders::default(),
             heard: BTreeMap::new(),
             outbox,
+            owed: 0,
         }
     }
 }
@@ -574,10 +587,22 @@ impl Member {
 
     /// Ends a membership whose join was wrong, and discards its timeline and its erasures.
     pub async fn refute(&self) {
+        self.discredit(Ending::Refuted).await;
+    }
+
+    /// Ends a membership whose events nobody gives, and discards its timeline. Its heads and its erasures
+    /// stay, since they may be true.
+    pub async fn give_up_as_lost(&self) {
+        self.discredit(Ending::Lost).await;
+    }
+
+    async fn discredit(&self, ending: Ending) {
         let end = |member: &Inner, database: &mut Database, view: &mut View| {
-            if !matches!(view.progress.ending, Some(Ending::Resident(_))) {
-                view.progress.ending = Some(Ending::Refuted);
-                member_erasures::forget(database, member.create.room_id())?;
+            if !matches!(view.progress.ending, Some(Ending::Resident(_) | Ending::Refuted)) {
+                if ending == Ending::Refuted {
+                    member_erasures::forget(database, member.create.room_id())?;
+                }
+                view.progress.ending = Some(ending);
             }
             timeline::prune(member, database, &mut view.progress.timeline, 0)
         };
@@ -640,7 +665,7 @@ impl Member {
             removed,
             has_gap: view.progress.gaps.iter().any(Option::is_some),
             unmerged: view.progress.unmerged,
-            unconfirmed: view.outbox.len(),
+            unconfirmed: view.outbox.len() + view.owed,
             residents,
             warnings: warnings.into_iter().filter(|it| it.0).map(|it| it.1.into()).collect(),
         }
@@ -650,17 +675,21 @@ impl Member {
         let member = self.clone();
         let taking_part = async move {
             let is_over = |view: &View| {
-                matches!(view.progress.ending, Some(Ending::Refuted | Ending::Resident(_)))
-                    .then_some(())
+                matches!(
+                    view.progress.ending,
+                    Some(Ending::Refuted | Ending::Lost | Ending::Resident(_))
+                )
+                .then_some(())
             };
             tokio::select! {
-                            biased;
-                            () = member.until(is_over) => {}
-                            () = following::follow_whenever_in_the_room(&member) => {}
-                            () = gaps::keep_filling(&member, Part::Recent) => {}
-                            () = gaps::keep_filling(&member, Part::Old) => {}
-            () = blanks::keep_fetching(&member) => {}
-                        }
+                biased;
+                () = member.until(is_over) => {}
+                () = following::follow_whenever_in_the_room(&member) => {}
+                () = gaps::keep_filling(&member, Part::Recent) => {}
+                () = gaps::keep_filling(&member, Part::Old) => {}
+                () = blanks::keep_fetching(&member) => {}
+                () = owed::keep_watch(&member) => {}
+            }
         };
         self.spawn(taking_part);
         self.spawn(delivery::keep_offering(self.clone()));
@@ -743,18 +772,13 @@ impl Member {
         }
     }
 
-    /// Ends the member's tasks and deletes its rows, once `settle` has seen to its events that are
-    /// on their way.
-    async fn erase(
-        &self,
-        settle: fn(&Inner, &mut Database, &View) -> io::Result<()>,
-    ) -> Result<(), MemberError> {
+    /// Ends the member's tasks and deletes its rows.
+    async fn erase(&self, successor: Successor) -> Result<(), MemberError> {
         self.closed.cancel();
         self.read(move |member, database, view| {
-            settle(member, database, view)?;
-            let mut extent = view.progress.timeline;
-            timeline::prune(member, database, &mut extent, 0)?;
-            member.tables.erase(database)
+            delivery::leave_over(member, database, view, &successor)?;
+            member.tables.erase(database)?;
+            member.tables.retain(database, OWED, |_, _| successor != Successor::None)
         })
         .await
     }

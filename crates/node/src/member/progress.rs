@@ -5,7 +5,11 @@
 //! | `member rooms` | | the create event |
 //! | `member progress` | | a [`Progress`] |
 //! | `member outbox` | an event ID | an event of ours that the witnesses may not have yet |
-//! | `member left over` | an event ID | the same, from before the last join |
+//! | `member left over` | an event ID | an acknowledged event of ours that the heads may not lead to |
+//! | `member own copies` | an event ID | an event of ours that they lead to |
+//! | `member own order` | a number | the ID of such an event |
+//! | `member forgotten` | the ID of an event that has left the timeline | |
+//! | `member forgotten order` | a slot | that event's time and ID |
 //! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
 //! | `member timeline` | a position | an event with its record |
@@ -14,7 +18,7 @@
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use roomstate_certificate::steps::Draft;
@@ -28,11 +32,16 @@ use super::discretion::Discretion;
 use super::ending::Ending;
 use super::extent::{Cursor, Extent};
 use super::outgoing::Outgoing;
+use super::own_tips::OwnTips;
 
 const ROOMS: &str = "member rooms";
 const PROGRESS: &str = "member progress";
 pub(super) const OUTBOX: &str = "member outbox";
-pub(super) const LEFT_OVER: &str = "member left over";
+pub(super) const OWED: &str = "member left over";
+pub(super) const OWN_COPIES: &str = "member own copies";
+pub(super) const OWN_ORDER: &str = "member own order";
+pub(super) const FORGOTTEN: &str = "member forgotten";
+pub(super) const FORGOTTEN_ORDER: &str = "member forgotten order";
 pub(super) const OWN_JOINS: &str = "member own joins";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
@@ -45,6 +54,8 @@ pub(super) const SCROLLBACKS: &str = "member scrollbacks";
 /// A cursor stays good for this many restarts.
 const MAX_EPOCHS: usize = 64;
 const TAG_BYTES: usize = 16;
+/// After its tag, a key has at most so many bytes that can be anything.
+const LONGEST_HASHES: usize = 64;
 
 /// How far a member has followed its room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,9 +104,11 @@ pub(super) struct Progress {
     /// Whether it has obeyed or may have missed a redaction, whose target may lie in a damaged copy of the database.
     #[serde(default)]
     pub has_erased: bool,
-    /// Whether a gap has been left unfilled since the files of the whole state were begun.
+    /// Whether it may have missed a redaction since the files of the whole state were begun.
     #[serde(default)]
     pub outdates_state_files: bool,
+    #[serde(default)]
+    pub own: OwnTips,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -132,7 +145,7 @@ impl Part {
 }
 
 /// The keys of one room's rows.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Tables([u8; TAG_BYTES]);
 
 impl Progress {
@@ -159,6 +172,7 @@ impl Progress {
             has_policy: beginning.has_policy,
             has_erased: false,
             outdates_state_files: false,
+            own: OwnTips::default(),
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
@@ -191,6 +205,11 @@ impl Progress {
         anchors.into_iter().flatten().flat_map(|anchor| anchor.signatures).collect()
     }
 
+    /// The witnesses whose those are.
+    pub fn signers(&self) -> BTreeSet<ServerName> {
+        self.signatures().into_iter().map(|it| it.server.into()).collect()
+    }
+
     /// A quiet room brings a fresher certificate for the same heads, which is not worth an fsync.
     pub fn differs_on_disk_from(&self, other: &Self) -> bool {
         (&self.heads, self.timeline, &self.gaps, &self.ending, self.certificate.is_some())
@@ -201,6 +220,19 @@ impl Progress {
                 &other.ending,
                 other.certificate.is_some(),
             )
+            || self.own != other.own
+    }
+
+    /// A member that stands at one head, and has had five events.
+    #[cfg(test)]
+    pub fn at_head(id: EventId) -> Self {
+        let seals = vec![Link { id, seal: roomstate_certificate::Hash([0; 32]) }];
+        let stored = serde_json::json!({
+            "join": id, "heads": Checkpoint { create: id, seals },
+            "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
+            "joined_ms": 0, "gaps": [null, null], "residents": [],
+        });
+        serde_json::from_value(stored).unwrap()
     }
 }
 
@@ -233,28 +265,69 @@ impl Tables {
         database.put(PROGRESS, &self.key([]), &serde_json::to_vec(progress)?)
     }
 
-    /// Deletes this room's rows in a table, except those whose value `keep` wants.
+    /// Visits this room's rows in a table, in the order of their keys.
+    pub fn each(
+        self,
+        database: &mut Database,
+        table: &str,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) -> io::Result<()> {
+        database.each_in(table, &self.0[..]..&self.key([u8::MAX; LONGEST_HASHES + 1]), visit)
+    }
+
+    pub fn count(self, database: &mut Database, table: &str) -> io::Result<usize> {
+        let mut count = 0;
+        self.each(database, table, |_, _| count += 1)?;
+        Ok(count)
+    }
+
+    /// Deletes this room's rows in a table, except those that `keep` wants.
     pub fn retain(
         self,
         database: &mut Database,
         table: &str,
-        mut keep: impl FnMut(&[u8]) -> bool,
+        mut keep: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> io::Result<()> {
-        delete_where(database, table, |key, value| key.starts_with(&self.0) && !keep(value))
+        let mut unwanted = Vec::new();
+        self.each(database, table, |key, value| {
+            unwanted.extend((!keep(key, value)).then(|| key.to_vec()));
+        })?;
+        unwanted.iter().try_for_each(|key| database.delete(table, key))
     }
 
-    /// Deletes the rows of one membership, but for its timeline's.
+    pub fn clear(self, database: &mut Database, table: &str) -> io::Result<()> {
+        self.retain(database, table, |_, _| false)
+    }
+
+    /// Makes all our events in a table owed ones, which are deleted once the room is known to have them.
+    pub fn owe_all(self, database: &mut Database, table: &str) -> io::Result<()> {
+        let mut rows = Vec::new();
+        self.each(database, table, |key, json| rows.push((key.to_vec(), json.to_vec())))?;
+        rows.iter().try_for_each(|(key, json)| database.put(OWED, key, json))?;
+        self.clear(database, table)
+    }
+
+    /// Deletes the timeline, and all that is known of its earlier events.
+    pub fn erase_timeline(self, database: &mut Database) -> io::Result<()> {
+        let tables = [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER];
+        tables.into_iter().try_for_each(|table| self.clear(database, table))
+    }
+
+    /// Deletes the rows of one membership, but for its transactions. Its own events stay as owed ones.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_JOINS, POSITIONS, REDACTED, KICKS, SCROLLBACKS];
-        tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
+        self.erase_timeline(database)?;
+        self.owe_all(database, OWN_COPIES)?;
+        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_ORDER, OWN_JOINS, REDACTED, KICKS, SCROLLBACKS];
+        tables.into_iter().try_for_each(|table| self.clear(database, table))
     }
 
-    /// Deletes all rows of a membership that is not running.
-    pub fn erase_suspended(self, database: &mut Database) -> io::Result<()> {
-        for table in [TIMELINE, ANCHORS, LEFT_OVER] {
-            self.retain(database, table, |_| false)?;
+    /// The rooms of which an event of ours is kept outside the outbox.
+    pub fn with_own_copies(database: &mut Database) -> io::Result<BTreeSet<Self>> {
+        let mut all = BTreeSet::new();
+        for table in [OWN_COPIES, OWED] {
+            database.each(table, |key, _| all.extend(key.first_chunk().copied().map(Self)))?;
         }
-        self.erase(database)
+        Ok(all)
     }
 }
 
@@ -283,18 +356,7 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         left_over.extend(is_left_over.then(|| (key.to_vec(), json.to_vec())));
         is_left_over
     })?;
-    left_over.iter().try_for_each(|(key, json)| database.put(LEFT_OVER, key, json))
-}
-
-/// Deletes the events that are left over in these rooms, and says whether there were any.
-pub(super) fn delete_left_over(database: &mut Database, rooms: &[Tables]) -> io::Result<bool> {
-    let mut has_deleted = false;
-    delete_where(database, LEFT_OVER, |key, _| {
-        let is_theirs = rooms.iter().any(|it| key.starts_with(&it.0));
-        has_deleted |= is_theirs;
-        is_theirs
-    })?;
-    Ok(has_deleted)
+    left_over.iter().try_for_each(|(key, json)| database.put(OWED, key, json))
 }
 
 fn delete_where(
@@ -341,7 +403,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut database = Database::open(&folder.path().join("server.db")).unwrap();
         let (tag, key) = (Tables([1; TAG_BYTES]).key([]), Tables([1; TAG_BYTES]).key([2]));
-        let rows = [(OUTBOX, &key), (TRANSACTIONS, &tag), (TRANSACTIONS, &key), (LEFT_OVER, &key)];
+        let rows = [(OUTBOX, &key), (TRANSACTIONS, &tag), (TRANSACTIONS, &key), (OWED, &key)];
         rows[..3].iter().for_each(|(table, key)| database.put(table, key, b"row").unwrap());
         recover_from_damage(&mut database).unwrap();
         let is_there = rows.map(|(table, key)| database.get(table, key).unwrap().is_some());

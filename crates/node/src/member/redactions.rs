@@ -112,6 +112,7 @@ pub(super) fn obey(
         Reach::Anybody => ANY_ORIGIN,
     };
     member_erasures::note(database, redaction, &target, origin)?;
+    super::own_copies::erase_if_covered(member, database, &target)?;
     if let Some((position, mut entry)) = entry_of(member, database, &target)?
         && erase_if_covered(database, &mut entry.event)?
     {
@@ -139,7 +140,7 @@ pub(super) fn move_earlier_rows(member: &Inner, database: &mut Database) -> io::
             member_erasures::note(database, &event.pdu, &target, &origin)?;
         }
     }
-    member.tables.retain(database, REDACTED, |_| false)
+    member.tables.clear(database, REDACTED)
 }
 
 /// Drops an event's content if an obeyed redaction covers it, and says whether one does.

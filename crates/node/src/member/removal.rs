@@ -28,6 +28,16 @@ struct LastPage {
     heads: Vec<Link>,
     state_hash: Hash,
     frame: Frame,
+    /// Whether its heads lead to all that any witness has named.
+    covers_all: bool,
+}
+
+impl Member {
+    fn has_new_join(&self) -> bool {
+        let view = self.view.borrow();
+        let mut others = view.beyond_heads().filter(|it| it.id() != view.progress.join);
+        others.any(|it| membership_of(it).as_deref() == Some("join"))
+    }
 }
 
 /// Ends a membership, after fetching the event that removed this server. Each witness has said which
@@ -38,6 +48,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         "the witnesses say that this server is no longer in the room"
     );
     last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
+    last_readable.sort_unstable();
     last_readable.dedup();
     let mut page = best_last_page(member, &last_readable).await;
     // Once the witnesses are back in reach, the feed's silence has them asked again.
@@ -52,12 +63,22 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         Some(page) => judge_or_leave_to_gap(member, page).await,
         None => Reaches::new(),
     };
+    // Another of our users may have joined since the witnesses answered.
+    let _no_more_events = member.authoring.lock().await;
+    if member.has_new_join() && member.has_place().await.unwrap_or(true) {
+        return;
+    }
     let end = move |member: &Inner, database: &mut Database, view: &mut View| {
         if view.progress.ending.is_some() {
             return Ok(());
         }
+        // The removal may be where a witness has said, for which no page could be had.
+        if removed_by.is_none() && page.as_ref().is_some_and(|it| !it.covers_all) {
+            view.progress.timeline.skip();
+        }
         view.progress.ending = Some(Ending::Removed(removed_by));
-        let Some(LastPage { heads, state_hash, frame }) = page else {
+        view.progress.outdates_state_files = true;
+        let Some(LastPage { heads, state_hash, frame, .. }) = page else {
             let had_gaps = std::mem::take(&mut view.progress.gaps).iter().any(Option::is_some);
             let lacks_events = had_gaps || !last_readable.is_empty();
             return if lacks_events {
@@ -126,23 +147,39 @@ pub(super) async fn come_back(member: &Member) {
     }
 }
 
-/// A page that has events, if any witness's word leads to one.
+/// The page that ends at the newest of all that the witnesses have named. One of them is honest, and the others
+/// may name earlier events, later ones or none that exist.
 async fn best_last_page(member: &Member, last_readable: &[Vec<EventId>]) -> Option<LastPage> {
-    let mut empty = None;
+    let (mut pages, mut untried) = (Vec::new(), last_readable.to_vec());
     for tried in 1..=TRIES {
-        for last in last_readable.iter().rev() {
+        for last in std::mem::take(&mut untried) {
             match last_page(member, &At::heads(last.clone())).await {
-                Some(page) if page.frame.events.is_empty() => empty = Some(page),
-                Some(page) => return Some(page),
-                None => {}
+                Some(page) => pages.push(page),
+                None => untried.push(last),
             }
         }
-        if empty.is_some() || last_readable.is_empty() || tried == TRIES {
+        if untried.is_empty() || tried == TRIES {
             break;
         }
         sleep(TIMERS.feed.member_gap).await;
     }
-    empty
+    let all = if pages.len() > 1 { page_of_all(member, &pages).await } else { pages.pop() };
+    match all {
+        Some(page) => Some(LastPage { covers_all: untried.is_empty(), ..page }),
+        None => pages.into_iter().max_by_key(|it| it.frame.events.len()),
+    }
+}
+
+async fn page_of_all(member: &Member, pages: &[LastPage]) -> Option<LastPage> {
+    let mut newest = BTreeSet::new();
+    for heads in pages.iter().map(|page| ids_of(&page.heads)) {
+        let before = Vec::from_iter(newest.iter().copied());
+        let covered = member.ancestors_among(&heads, &before).await.ok()?;
+        let new = Vec::from_iter(heads.into_iter().filter(|id| !covered.contains(id)));
+        newest = &newest - &member.ancestors_among(&before, &new).await.ok()?;
+        newest.extend(new);
+    }
+    last_page(member, &At::heads(newest)).await
 }
 
 async fn last_page(member: &Member, at: &At) -> Option<LastPage> {
@@ -152,7 +189,7 @@ async fn last_page(member: &Member, at: &At) -> Option<LastPage> {
     let wanted = Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash };
     let frame =
         member.ask_residents(&[], |it| member.gap_page_from(it, &wanted)).await.ok()?.1.frame;
-    Some(LastPage { heads: parents, state_hash, frame })
+    Some(LastPage { heads: parents, state_hash, frame, covers_all: false })
 }
 
 /// In a partition, the witnesses that know of the removal may lack our heads. The page then comes

@@ -197,7 +197,42 @@ impl Member {
     ) -> Result<Vec<Option<Chunk>>, MemberError> {
         let ask = |resident| self.chunks_from(resident, (at, state_hash), ranges);
         let chunks = self.ask_residents(&[], ask).await?.1;
-        self.with_content((at, state_hash), ranges, chunks).await
+        let mut chunks = self.with_content((at, state_hash), ranges, chunks).await?;
+        // The resident may lack a redaction that we have, or ignore it.
+        for Chunk { events, proof } in chunks.iter_mut().flatten() {
+            let redacted = self.redactions_of(events.clone()).await?;
+            let has_words = |it: &Pdu| it.is_whole() && redacted.contains_key(&it.id());
+            if events.iter().any(has_words) {
+                events.iter_mut().filter(|it| has_words(it)).for_each(|it| *it = it.redacted());
+                *proof = chunk::repack(proof, events.clone()).map_err(MemberError::unanswered)?;
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// Whether the witnesses agree that a range is too large. They are asked if the size of the state does not
+    /// explain that, since each such answer doubles the requests.
+    async fn is_too_large(&self, at: &At, range: Range) -> Result<bool, MemberError> {
+        let entries = self.view.borrow().progress.entries;
+        if range.depth() >= MOST_HALVED || entries >> range.depth() >= FEWEST_TOO_LARGE {
+            return Ok(range.depth() < MOST_HALVED);
+        }
+        let request = &ChunksRequest { at: at.clone().into(), ranges: vec![range.to_string()] };
+        let ask = async |witness: ServerName| {
+            let request = self.post(&witness, "chunks", request);
+            let response = request.max_response_bytes(chunk::MAX_BYTES + 64).send().await?;
+            match Reader::new(&response.bytes().await?).bytes()?.is_empty() {
+                true => Ok(()),
+                false => Err("it has that range in one piece".into()),
+            }
+        };
+        let mut witnesses = Vec::from_iter(self.witnesses());
+        for _ in 0..self.policy.threshold() {
+            let asking = self.ask_in_order(witnesses.clone(), TIMERS.feed.member_hedge, ask);
+            let (witness, ()) = asking.await?;
+            witnesses.retain(|name| *name != witness);
+        }
+        Ok(true)
     }
 
     /// One resident's chunks, checked.
@@ -214,7 +249,8 @@ impl Member {
         let (mut input, mut chunks) = (Reader::new(&bytes), Vec::new());
         for range in ranges {
             let proof = input.bytes()?.to_vec();
-            chunks.push(match proof.is_empty() && range.depth() < MOST_HALVED {
+            let is_halved = proof.is_empty() && Box::pin(self.is_too_large(at, *range)).await?;
+            chunks.push(match is_halved {
                 true => None,
                 false => {
                     let events = chunk::check(&proof, &self.room, state_hash, *range)?;
@@ -327,6 +363,8 @@ impl BlankEntries {
 
 /// A resident that calls a range this narrow too large is lying.
 const MOST_HALVED: usize = 32;
+/// A range that should have fewer entries than this is too large only if they have over 16 KiB each.
+const FEWEST_TOO_LARGE: u64 = chunk::MAX_BYTES as u64 >> 14;
 
 #[cfg(test)]
 mod tests {

@@ -11,7 +11,7 @@ use roomstate_protocol::Time;
 use roomstate_protocol::feed::Recency;
 use roomstate_protocol::feed::quiet::Standing;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{Inner, Member, TIMERS, View};
 
@@ -30,7 +30,7 @@ pub(super) struct Places {
 
 /// One room's right to have a feed.
 pub(super) struct Place<'a> {
-    _feed: Option<SemaphorePermit<'a>>,
+    feed: Option<SemaphorePermit<'a>>,
     unconfirmed: Option<SemaphorePermit<'a>>,
 }
 
@@ -65,7 +65,28 @@ impl Places {
             Some(free) => Some(free),
             None => self.feeds.acquire().await.ok(),
         };
-        Place { _feed: feed, unconfirmed }
+        Place { feed, unconfirmed }
+    }
+
+    /// Waits until a room whose turn has ended must close its feed.
+    async fn until_displaced<'a>(&'a self, place: &mut Place<'a>, turn_ended: Instant) {
+        // A new join may have had no place, and closing its feed would free none for a room that has asked.
+        place.feed = place.feed.take().or_else(|| self.feeds.try_acquire().ok());
+        if place.feed.is_none() {
+            return;
+        }
+        // A feed may never help this room, and only a feed can tell another of its removal.
+        let trial_ends = async {
+            sleep_until(turn_ended + TIMERS.feed.member_stale).await;
+            while self.unconfirmed.available_permits() > 0 {
+                sleep(TIMERS.feed.member_stale).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            request = self.wanted.acquire() => request.into_iter().for_each(SemaphorePermit::forget),
+            () = trial_ends, if place.unconfirmed.is_some() => {}
+        }
     }
 }
 
@@ -117,7 +138,12 @@ impl<'a> Rest<'a> {
         match member.view.borrow().recency.is_read_only(now().time, &TIMERS) {
             true if member.has_many_rooms() => {}
             // A new join does not queue.
-            _ => return Place { _feed: member.services.places.take_or_ask(), unconfirmed: None },
+            _ => {
+                return Place {
+                    feed: member.services.places.feeds.try_acquire().ok(),
+                    unconfirmed: None,
+                };
+            }
         }
         self.until_feed_is_needed().await
     }
@@ -171,7 +197,7 @@ impl<'a> Rest<'a> {
     }
 
     /// Waits until the room is quiet and confirmed, or has had its turn while others wait for a place.
-    pub async fn until_feed_can_close(&self, mut place: Place<'_>) {
+    pub async fn until_feed_can_close(&self, mut place: Place<'a>) {
         let (member, turn_ends) = (self.member, Instant::now() + TIMERS.feed.member_stale);
         let updates = member.view.borrow().updates;
         let is_fed =
@@ -198,11 +224,11 @@ impl<'a> Rest<'a> {
                     }
                 }
             };
+            let is_on_trial = place.unconfirmed.is_some();
             let displaced = async {
                 let _ = timeout_at(turn_ends, settled()).await;
-                member.services.places.wanted.acquire().await.map(SemaphorePermit::forget)
+                member.services.places.until_displaced(&mut place, turn_ends).await;
             };
-            let is_on_trial = place.unconfirmed.is_some();
             let has_news = |view: &View| {
                 (view.progress.head_ids() != heads || is_on_trial && is_fed(view)).then_some(())
             };
@@ -210,7 +236,7 @@ impl<'a> Rest<'a> {
                 biased;
                 () = member.until(has_news) => place.unconfirmed = None,
                 () = quiet => return,
-                _ = displaced => return,
+                () = displaced => return,
             }
         }
     }
@@ -244,5 +270,38 @@ impl Drop for Rest<'_> {
     fn drop(&mut self) {
         let is_owner = |owner: &Arc<Notify>| Arc::ptr_eq(owner, &self.news);
         self.member.services.quiet.with(|it| it.remove(self.member.room_id(), is_owner));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_join_without_a_place_does_not_swallow_a_waiting_room_s_request() {
+        let places = Places::default();
+        let mut busy = join_all((0..FEEDS_AT_ONCE).map(|_| places.take(None))).await;
+        let mut waiting = Box::pin(places.take(None));
+        assert!(timeout(TIMERS.feed.member_stale, &mut waiting).await.is_err());
+        for mut place in [Place { feed: None, unconfirmed: None }, busy.remove(0)] {
+            assert!(places.until_displaced(&mut place, Instant::now()).now_or_never().is_some());
+        }
+        assert!(waiting.now_or_never().is_some_and(|it| it.feed.is_some()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rooms_with_silent_witnesses_take_turns_only_if_their_places_are_all_taken() {
+        let places = Places::default();
+        let mut place = places.take(places.unconfirmed.try_acquire().ok()).await;
+        let mut is_displaced = async || {
+            let displaced = places.until_displaced(&mut place, Instant::now());
+            timeout(TIMERS.feed.member_read_only, displaced).await.is_ok()
+        };
+        assert!(!is_displaced().await);
+        places.unconfirmed.forget_permits(usize::MAX);
+        assert!(is_displaced().await);
     }
 }

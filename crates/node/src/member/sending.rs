@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::outgoing::Outgoing;
 use super::progress::OUTBOX;
-use super::{Inner, Member, MemberError, TIMERS, View, transactions};
+use super::{Inner, Member, MemberError, TIMERS, View, own_copies, transactions};
 use crate::Draft;
 use crate::author::retries::{self, Transaction};
 use crate::author::{Planner, SUPERSEDED, can_be_superseded, sign_alone};
@@ -139,11 +139,12 @@ impl Member {
     ) -> Result<(), MemberError> {
         let id = event.id();
         let is_unsent = self.view.borrow().outgoing(&id).is_some_and(|it| !it.may_be_saved());
-        if is_unsent { Ok(()) } else { self.until_confirmed(&id, asked_at).await }
+        if is_unsent { Ok(()) } else { self.until_confirmed(event, asked_at).await }
     }
 
-    /// Waits until the heads lead to an event, and lack nothing that the witnesses had at `since`.
-    pub async fn until_confirmed(&self, event: &EventId, since: Time) -> Result<(), MemberError> {
+    /// Waits until the heads lead to an entry and to all that we have sent for its key, and lack nothing that
+    /// the witnesses had at `since`.
+    pub async fn until_confirmed(&self, event: &Pdu, since: Time) -> Result<(), MemberError> {
         if self.recency(&self.view.borrow()).is_stale(now().time, &TIMERS) {
             return Err(Hold::Stale.into());
         }
@@ -153,15 +154,21 @@ impl Member {
             let is_fresh = age.complete.max(age.restrictions) <= now().since(since);
             match &view.progress.ending {
                 Some(ending) => Some(Err(ending.into())),
-                None => (is_fresh && view.outgoing(event).is_none()).then_some(Ok(())),
+                None => (is_fresh && view.outgoing(&event.id()).is_none()).then_some(Ok(())),
             }
         });
-        timeout(TIMERS.feed.member_patience, confirmed).await.map_err(|_| Hold::Stale)?
+        timeout(TIMERS.feed.member_patience, confirmed)
+            .await
+            .unwrap_or(Err(MemberError::from(Hold::Stale)))?;
+        Box::pin(self.require_none_owed_for(event)).await
     }
 
     pub(super) async fn own_event(&self, id: EventId) -> Result<Pdu, MemberError> {
         let outgoing = self.view.borrow().outgoing(&id).map(|event| event.pdu.clone());
-        match outgoing {
+        if let Some(event) = outgoing {
+            return Ok(event);
+        }
+        match self.read(move |member, database, _| own_copies::get(member, database, &id)).await? {
             Some(event) => Ok(event),
             // Feeds and pages leave signatures out.
             None => Ok(self.event(id).await?.pdu.try_sign(self.services.client.signing_key())?),

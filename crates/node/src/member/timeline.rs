@@ -9,19 +9,12 @@ use roomstate_event::{EventId, server_of};
 use roomstate_federation::now_ms;
 use roomstate_store::Database;
 
-use super::ending::{Ending, Handover};
-use super::entries::{Entry, Row, blank_at, entry_at, position_of, store};
-use super::extent::{Cursor, Extent, LARGEST_GAP};
-use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
+use super::entries::{Entry, Row, entry_at, position_of, store};
+use super::extent::{Cursor, Extent};
+use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE};
 use super::redactions::Reaches;
-use super::{Inner, Member, MemberError, View, outgoing, redactions, transactions};
-use crate::keys::Verified;
+use super::{Inner, Member, MemberError, View, forgotten, redactions, transactions};
 use crate::policy_server::is_policy_entry;
-use crate::rooms::member_erasures;
-use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
-
-/// How many of its last events a member hands over when it becomes a resident.
-const HANDED_OVER: usize = 1024;
 
 /// Some events of the timeline.
 pub struct TimelinePage {
@@ -72,155 +65,11 @@ impl Member {
     pub fn owns(&self, cursor: Cursor) -> bool {
         self.view.borrow().progress.owns(cursor)
     }
-
-    /// Lets the room take over, once it has caught up and holds all that this member has reported.
-    pub async fn hand_over_to(&self, room: &RoomHandle) {
-        let (mut summaries, mut views) = (room.watch(), self.view.subscribe());
-        while self.is_in_charge() {
-            summaries.mark_unchanged();
-            views.mark_unchanged();
-            if room.summary().standing.is_serving() {
-                self.try_to_hand_over(room).await;
-            }
-            tokio::select! {
-                _ = summaries.changed() => {}
-                _ = views.changed() => {}
-            }
-        }
-    }
-
-    async fn try_to_hand_over(&self, room: &RoomHandle) {
-        let _no_more_events = self.authoring.lock().await;
-        let Ok((view, unmerged)) = self.read(with_unmerged).await else { return };
-        let Ok(blanks) = self.read(all_blanks).await else { return };
-        let Ok(mut linked) = self.read(super::links::in_timeline).await else { return };
-        let seen = (view.progress.head_ids(), view.progress.timeline);
-        let job = move |room: &mut LiveRoom| {
-            member_erasures::hand_to(room)?;
-            let is_whole = |id: &EventId| {
-                room.position(id)
-                    .is_some_and(|it| !room.lacks_content_at(it) && !room.is_redacted_at(it))
-            };
-            let whole = Vec::from_iter(blanks.iter().copied().filter(is_whole));
-            let Some((mut lacking, newest)) = take_over(room, view, &unmerged)? else {
-                return Ok(None);
-            };
-            lacking.retain(|id| !blanks.contains(id));
-            linked.retain(|id| room.position(id).is_none());
-            Ok(Some(([whole, lacking].concat(), newest, linked)))
-        };
-        let Ok(Some((lacking, newest, linked))) = room.run(Priority::Live, job).await else {
-            return;
-        };
-        let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| {
-            if (view.progress.head_ids(), view.progress.timeline) != seen {
-                return Ok(());
-            }
-            linked.iter().try_for_each(|id| super::links::note(member, database, id))?;
-            end_timeline(member, database, view, lacking, newest)
-        };
-        let _ = self.write(hand_over).await;
-    }
 }
 
 /// An event comes a second time only for its content, which a redaction may have erased since.
 pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> SealedEvent {
     SealedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
-}
-
-/// The view, and those of the last events that came unmerged. A room that got one of them only
-/// after the handover would show it a second time.
-fn with_unmerged(
-    member: &Inner,
-    database: &mut Database,
-    view: &View,
-) -> io::Result<(View, Vec<EventId>)> {
-    let (Extent { first, next, .. }, mut ids) = (view.progress.timeline, Vec::new());
-    for position in next.saturating_sub(HANDED_OVER as u64).max(first)..next {
-        let entry = entry_at(member, database, position)?.filter(|entry| entry.is_unmerged);
-        ids.extend(entry.map(|entry| entry.event.pdu.id()));
-    }
-    Ok((view.clone(), ids))
-}
-
-/// The events that came without their content. The room gives those again that it has whole.
-fn all_blanks(
-    member: &Inner,
-    database: &mut Database,
-    view: &View,
-) -> io::Result<BTreeSet<EventId>> {
-    let (Extent { first, next, .. }, mut ids) = (view.progress.timeline, BTreeSet::new());
-    for position in first..next {
-        ids.extend(blank_at(member, database, position)?.map(|link| link.id));
-    }
-    Ok(ids)
-}
-
-/// If the room holds the member's heads and `unmerged` events, gives it the member's last events, so that the room's
-/// first own event follows them. Returns the events that the member may lack, which are those in
-/// its gap and those that its heads do not lead to, and the room's newest.
-fn take_over(
-    room: &mut LiveRoom,
-    View { progress, outbox, .. }: View,
-    unmerged: &[EventId],
-) -> Result<Option<(Vec<EventId>, EventId)>, JobError> {
-    // A server that was removed may never get its old heads.
-    let has_heads = progress.head_ids().iter().all(|id| room.position(id).is_some());
-    let (heads, unmerged) = match progress.ending {
-        None => (&progress.head_ids(), unmerged),
-        Some(Ending::Removed(_)) if has_heads => (&progress.head_ids(), &[][..]),
-        Some(_) => (&Vec::new(), unmerged),
-    };
-    if !heads.is_empty() && heads.iter().chain(unmerged).any(|id| room.position(id).is_none()) {
-        return Ok(None);
-    }
-    let committed = outgoing::committed(&outbox);
-    for (index, event) in outbox.into_iter().map(|event| event.pdu).enumerate() {
-        if room.position(&event.id()).is_none()
-            && (index < committed || room.present().check(&event).is_ok())
-        {
-            let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
-        }
-    }
-    let limit = if heads.is_empty() { 0 } else { LARGEST_GAP };
-    let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
-    let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
-    let gaps = progress.gaps.iter().flatten();
-    if let Some(earliest) = gaps.clone().min_by_key(|gap| gap.opened_at) {
-        positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &earliest.held)));
-    }
-    let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
-    Ok(Some((lacking, room.id_at(room.end().back(1)))))
-}
-
-fn end_timeline(
-    member: &Inner,
-    database: &mut Database,
-    view: &mut View,
-    lacking: Vec<EventId>,
-    newest: EventId,
-) -> io::Result<()> {
-    let (is_limited, mut unseen) = (lacking.len() >= LARGEST_GAP, Vec::new());
-    for id in lacking {
-        let is_new = match Row::of(member, database, &id)? {
-            Some(row) => row.is_blank(),
-            None => !has_left_early(member, database, &id)?,
-        };
-        unseen.extend(is_new.then_some(id));
-    }
-    let extent = &mut view.progress.timeline;
-    prune(member, database, extent, HANDED_OVER as u64)?;
-    let (first, mut events) = (extent.first, Vec::new());
-    for position in first..extent.next {
-        let entry = entry_at(member, database, position)?;
-        events.push(entry.map_or(member.create.id(), |entry| entry.event.pdu.id()));
-    }
-    events.extend(unseen);
-    prune(member, database, extent, 0)?;
-    view.progress.ending =
-        Some(Ending::Resident(Handover { events, first, is_limited, newest }.into()));
-    view.progress.gaps = Default::default();
-    Ok(())
 }
 
 /// How some events have come.
@@ -246,6 +95,7 @@ pub(super) fn append(
     let (mut new, mut merged, mut repeats) = (Vec::new(), Vec::new(), HashSet::new());
     for event in events {
         match Row::of(member, database, &event.pdu.id())? {
+            None if forgotten::contains(member, database, &event.pdu.id())? => {}
             None => {
                 let is_shown =
                     event.is_shown && !has_left_early(member, database, &event.pdu.id())?;
@@ -268,7 +118,17 @@ pub(super) fn append(
         note_own_membership(member, event);
     }
     cited.retain(|link| !ids.contains(&link.id));
+    let unconfirmed = view.outbox.len();
     view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
+    // A page may be of a branch that the heads have left.
+    if view.outbox.len() < unconfirmed && !matches!(arrival, Arrival::Frame(_)) {
+        view.progress.own.note_jump();
+    }
+    let extent = &mut view.progress.timeline;
+    let may_repeat = |it: &SealedEvent| Some(it.pdu.origin_server_ts()) <= extent.unknown_until_ms;
+    if arrival == Arrival::Gap && new.iter().any(may_repeat) {
+        extent.skip();
+    }
 
     let anchor = (view.progress.timeline.next + new.len() as u64).saturating_sub(1);
     if let Arrival::Frame(certificate) = arrival
@@ -322,7 +182,7 @@ pub(super) fn append_unmerged(
     let (anchor, mut new) = (view.progress.timeline.next, Vec::new());
     for event in events {
         if !view.progress.timeline.may_have_forgotten(&event.pdu)
-            && position_of(member, database, &event.pdu.id())?.is_none()
+            && !has_had(member, database, &event.pdu.id())?
         {
             new.push(Entry {
                 event,
@@ -380,7 +240,7 @@ fn push(
     prune(member, database, extent, member.services.context.settings.limits.timeline_events)
 }
 
-/// Those of `links` whose events the timeline does not have, or has only as unmerged ones.
+/// Those of `links` whose events the timeline has not had, or only as unmerged ones.
 pub(super) fn unknown_among(
     member: &Inner,
     database: &mut Database,
@@ -388,16 +248,24 @@ pub(super) fn unknown_among(
 ) -> io::Result<BTreeSet<Link>> {
     let mut unknown = BTreeSet::new();
     for link in links {
-        let row = Row::of(member, database, &link.id)?;
-        unknown.extend(row.is_none_or(|row| row.is_unmerged()).then_some(link));
+        let is_known = match Row::of(member, database, &link.id)? {
+            Some(row) => !row.is_unmerged(),
+            None => forgotten::contains(member, database, &link.id)?,
+        };
+        unknown.extend((!is_known).then_some(link));
     }
     Ok(unknown)
 }
 
-/// Whether an event without a row has left the timeline before or soon after it was merged. Only such
+/// Whether an event without a row has left the timeline before it was merged. Only such
 /// a one keeps its position.
 fn has_left_early(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
     Ok(position_of(member, database, id)?.is_some())
+}
+
+/// Whether an event without a row is known to have had one.
+pub(super) fn has_had(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
+    Ok(has_left_early(member, database, id)? || forgotten::contains(member, database, id)?)
 }
 
 /// Deletes the oldest events, until `keep` are left.
@@ -408,18 +276,15 @@ pub(super) fn prune(
     keep: u64,
 ) -> io::Result<()> {
     while extent.next - extent.first > keep {
-        if let Some(Entry { event, anchor, is_unmerged, .. }) =
-            entry_at(member, database, extent.first)?
-        {
+        if let Some(Entry { event, is_unmerged, .. }) = entry_at(member, database, extent.first)? {
             // One event that is dated far ahead must not put all later ones in doubt.
             let sent_ms = event.pdu.origin_server_ts().min(now_ms());
             extent.forgotten_until_ms = extent.forgotten_until_ms.max(sent_ms);
-            // The frame that merges it, or a gap that is open by then, brings it a second time.
-            let may_return =
-                is_unmerged || keep > 0 && anchor.saturating_sub(extent.first) > keep / 2;
-            if !may_return && position_of(member, database, &event.pdu.id())? == Some(extent.first)
-            {
-                database.delete(POSITIONS, &member.tables.key(event.pdu.id().as_bytes()))?;
+            // The frame that merges it brings it a second time, and with it the way to its ancestors.
+            let id = event.pdu.id();
+            if !is_unmerged && position_of(member, database, &id)? == Some(extent.first) {
+                database.delete(POSITIONS, &member.tables.key(id.as_bytes()))?;
+                forgotten::note(member, database, extent, (id, sent_ms))?;
             }
         }
         let key = member.tables.key(extent.first.to_be_bytes());

@@ -97,7 +97,7 @@ impl Member {
         match self.read(move |member, database, _| get(member, database, transaction)).await? {
             None => Ok(None),
             Some((id, None)) => self.own_event(id).await.map(Some),
-            Some((_, Some(refusal))) => Err(MemberError::Forbidden(refusal)),
+            Some((id, Some(refusal))) => Err(MemberError::Refused(id, refusal)),
         }
     }
 

@@ -135,7 +135,11 @@ impl RoomView {
                 for draft in drafts {
                     member.until_outbox_has_room().await?;
                     match member.send(draft, None).await {
-                        Err(MemberError::Forbidden(_) | MemberError::Invalid(_)) => refused += 1,
+                        Err(
+                            MemberError::Forbidden(_)
+                            | MemberError::Refused(..)
+                            | MemberError::Invalid(_),
+                        ) => refused += 1,
                         Err(MemberError::PolicyServer(it)) if it.retry_after().is_none() => {
                             refused += 1
                         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roomstate_certificate::At;
 use roomstate_certificate::steps::Draft as Certificate;
-use roomstate_event::{Pdu, RoomId};
+use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_matrix::{Change, MEMBER};
 use roomstate_node::author::AuthorError;
@@ -23,9 +23,15 @@ pub(super) async fn join(
     server: &Arc<Server>,
     room_id: &RoomId,
     user: &str,
+    via: &[ServerName],
 ) -> Result<JoinStatus, MatrixError> {
     let event = match membership(server, room_id, user).await? {
-        Some(event) if membership_of(&event).as_deref() == Some("join") => event,
+        Some(event) if membership_of(&event).as_deref() == Some("join") => {
+            if server.members.in_charge(room_id).is_none() {
+                server.joins.require_standing(&server.room(room_id)?, &event, via).await?;
+            }
+            event
+        }
         _ => send_event(server, room_id, Change::Join.draft(user), None, false).await?.0,
     };
     let at = At::Event(event.id());
@@ -72,7 +78,7 @@ async fn membership(
         let Some(join) = entry.filter(|it| membership_of(it).as_deref() == Some("join")) else {
             return Ok(None);
         };
-        member.until_confirmed(&join.id(), asked_at).await?;
+        member.until_confirmed(&join, asked_at).await?;
         return Ok(member.entry(MEMBER, user).await?);
     }
     let user = user.to_owned();

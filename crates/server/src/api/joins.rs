@@ -62,10 +62,18 @@ pub(super) async fn join(
     let until = request.until.unwrap_or(Stage::Verified);
     let old_join = server.joins.get(&room_id).ok().and_then(|it| Some(it.status()?.event_id));
     server.sync.share_posted(&room_id, &request.via);
+    let via = request.via.clone();
     let joining = server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
     let (statuses, further) = match joining.await {
         Err(JoinError::OtherUser { further, .. }) => {
-            let further = super::further_users::join(&server, &room_id, &further).await?;
+            let further = super::further_users::join(&server, &room_id, &further, &via).await;
+            let has_ended =
+                server.members.in_charge(&room_id).is_some_and(|it| it.ending().is_some());
+            // The next request begins a new join.
+            if has_ended {
+                return Err(errors::unavailable("this server's last user has just left the room"));
+            }
+            let further = further?;
             (server.joins.go_on(&room_id, until).await?.boxed(), Some(further))
         }
         statuses => (statuses?.boxed(), None),
@@ -138,6 +146,7 @@ pub(super) async fn status(
     server
         .joins
         .status_of(&*server.join_of(&room_id)?)
+        .await
         .map(|status| Json(safe_to_show(&server, status)))
         .ok_or_else(|| errors::unavailable("the join is not verified yet"))
 }

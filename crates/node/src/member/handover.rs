@@ -1,0 +1,222 @@
+//! How the room takes over from a member that has become a resident.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use roomstate_event::EventId;
+use roomstate_store::Database;
+
+use super::ending::{Ending, Handover};
+use super::entries::{Row, blank_at, entry_at};
+use super::extent::LARGEST_GAP;
+use super::progress::{Progress, ids_of};
+use super::timeline::{has_had, prune};
+use super::{Inner, Member, View, links, outgoing, own_copies};
+use crate::keys::Verified;
+use crate::rooms::member_erasures;
+use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
+
+/// How many of its last events a member hands over when it becomes a resident.
+const HANDED_OVER: u64 = 1024;
+/// How many entries are read at once. All rooms wait meanwhile.
+const READ_AT_ONCE: u64 = 1024;
+
+/// What the timeline holds. An attempt fails if the feed moves during it, so each reads only what is new.
+#[derive(Default)]
+struct Survey {
+    /// The position up to which the timeline has been read.
+    until: u64,
+    /// The events that came without their content. The room gives those again that it has whole.
+    blanks: BTreeSet<EventId>,
+    /// The events that the room lacked at the last look, each with its position if it came unmerged.
+    lacked: Vec<(EventId, Option<u64>)>,
+}
+
+/// Whether a room may take over, by what it has of the member's events.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Readiness {
+    /// It has all that the member stands on.
+    Continues,
+    /// It may be on another branch, and clients are told `limited`.
+    BeginsAnew,
+    Lacking,
+}
+
+impl Member {
+    /// Lets the room take over, once it has caught up and holds all that this member has reported.
+    pub async fn hand_over_to(&self, room: &RoomHandle) {
+        let (mut summaries, mut views, mut survey) = (room.watch(), self.view.subscribe(), None);
+        while self.is_in_charge() {
+            summaries.mark_unchanged();
+            views.mark_unchanged();
+            if room.summary().standing.is_serving() {
+                survey = self.try_to_hand_over(room, survey.unwrap_or_default()).await.ok();
+            }
+            tokio::select! {
+                _ = summaries.changed() => {}
+                _ = views.changed() => {}
+            }
+        }
+    }
+
+    async fn try_to_hand_over(
+        &self,
+        room: &RoomHandle,
+        mut survey: Survey,
+    ) -> Result<Survey, JobError> {
+        let records = &self.services.context.records;
+        // Our users need not wait for the bulk of the work.
+        while survey.until + READ_AT_ONCE < self.view.borrow().progress.timeline.next {
+            survey = self.read_on(survey).await?.0;
+        }
+        let _no_more_events = self.authoring.lock().await;
+        own_copies::hand_to(room, records).await?;
+        let (mut survey, view) = self.read_on(survey).await?;
+        let seen = (view.progress.head_ids(), view.progress.timeline);
+        if survey.until < seen.1.next {
+            return Ok(survey);
+        }
+        let job = move |room: &mut LiveRoom| Ok((take_over(room, view, &mut survey)?, survey));
+        let (handover, survey) = room.run(Priority::Live, job).await?;
+        let Some(handover) = handover else { return Ok(survey) };
+        let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| {
+            if (view.progress.head_ids(), view.progress.timeline) == seen {
+                for id in survey.lacked.iter().map(|it| &it.0) {
+                    links::note(member, database, id)?;
+                }
+                end_timeline(member, database, view, handover)?;
+            }
+            Ok(survey)
+        };
+        Ok(self.write(hand_over).await?)
+    }
+
+    async fn read_on(&self, mut survey: Survey) -> Result<(Survey, View), JobError> {
+        let read = move |member: &Inner, database: &mut Database, view: &View| {
+            let start = survey.until.max(view.progress.timeline.first);
+            survey.until = view.progress.timeline.next.min(start + READ_AT_ONCE);
+            for position in start..survey.until {
+                survey.blanks.extend(blank_at(member, database, position)?.map(|link| link.id));
+                let Some(entry) = entry_at(member, database, position)? else { continue };
+                survey.lacked.push((entry.event.pdu.id(), entry.is_unmerged.then_some(position)));
+            }
+            Ok((survey, view.clone()))
+        };
+        Ok(self.read(read).await?)
+    }
+}
+
+impl Progress {
+    /// No ending but a refutation lets a room take over that may lack a ban which the member has shown.
+    fn readiness(&self, unmerged: &[EventId], has: impl Fn(&EventId) -> bool) -> Readiness {
+        let has_all = |ids: &[EventId]| ids.iter().all(&has);
+        let (has_heads, has_bans) = (has_all(&self.head_ids()), has_all(&self.ban_heads));
+        // A server that was removed may never get more than the ancestors of its removal.
+        let has_removal = self.last_readable.as_ref().is_none_or(|(last, _)| has_all(last));
+        match &self.ending {
+            None if has_heads && has_all(unmerged) => Readiness::Continues,
+            Some(Ending::Removed(_) | Ending::Lost) if has_heads => Readiness::Continues,
+            Some(Ending::Removed(_)) if has_removal || has_bans => Readiness::BeginsAnew,
+            Some(Ending::Lost) if has_bans => Readiness::BeginsAnew,
+            Some(Ending::Refuted) => Readiness::BeginsAnew,
+            _ => Readiness::Lacking,
+        }
+    }
+}
+
+/// If the room is ready, gives it the member's last events, so that the room's first own event follows them.
+/// The result lists the events that the member may lack: those in its gaps, and those that its heads do not lead to.
+fn take_over(
+    room: &mut LiveRoom,
+    View { progress, outbox, .. }: View,
+    Survey { until, blanks, lacked }: &mut Survey,
+) -> Result<Option<Handover>, JobError> {
+    lacked.retain(|(id, _)| room.position(id).is_none());
+    // A room that got one of these only after the handover would show it a second time.
+    let unmerged = lacked.iter().filter(|it| it.1.is_some_and(|at| at + HANDED_OVER >= *until));
+    let unmerged = Vec::from_iter(unmerged.map(|it| it.0));
+    let readiness = progress.readiness(&unmerged, |id| room.position(id).is_some());
+    member_erasures::hand_to(room)?;
+    if readiness == Readiness::Lacking {
+        return Ok(None);
+    }
+    let committed = outgoing::committed(&outbox);
+    for (index, event) in outbox.into_iter().map(|event| event.pdu).enumerate() {
+        if room.position(&event.id()).is_none()
+            && (index < committed || room.present().check(&event).is_ok())
+        {
+            let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
+        }
+    }
+    let heads = progress.head_ids();
+    lacked.extend(heads.iter().filter(|id| room.position(id).is_none()).map(|id| (*id, None)));
+    let limit = if readiness == Readiness::Continues { LARGEST_GAP } else { 0 };
+    let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
+    let mut positions = BTreeSet::from_iter(between(&room.heads(), &heads));
+    let gaps = progress.gaps.iter().flatten();
+    if let Some(earliest) = gaps.clone().min_by_key(|gap| gap.opened_at) {
+        positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &earliest.held)));
+    }
+    // The events of a branch that the member has left come again once the room merges it.
+    let is_limited = positions.len() >= limit || !lacked.is_empty();
+    let is_whole = |id: &&EventId| {
+        room.position(id).is_some_and(|it| !room.lacks_content_at(it) && !room.is_redacted_at(it))
+    };
+    let others = positions.into_iter().map(|it| room.id_at(it)).filter(|id| !blanks.contains(id));
+    let events = blanks.iter().filter(is_whole).copied().chain(others).collect();
+    Ok(Some(Handover { events, first: 0, is_limited, newest: room.id_at(room.end().back(1)) }))
+}
+
+/// Puts the timeline's last events before those of the `handover` that it lacks, and ends the membership.
+fn end_timeline(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    handover: Handover,
+) -> io::Result<()> {
+    let mut unseen = Vec::new();
+    for id in handover.events {
+        let is_new = match Row::of(member, database, &id)? {
+            Some(row) => row.is_blank(),
+            None => !has_had(member, database, &id)?,
+        };
+        unseen.extend(is_new.then_some(id));
+    }
+    let extent = &mut view.progress.timeline;
+    let (first, mut events) =
+        (extent.first.max(extent.next.saturating_sub(HANDED_OVER)), Vec::new());
+    for position in first..extent.next {
+        let entry = entry_at(member, database, position)?;
+        events.push(entry.map_or(member.create.id(), |entry| entry.event.pdu.id()));
+    }
+    events.extend(unseen);
+    member.tables.erase_timeline(database)?;
+    extent.first = extent.next;
+    prune(member, database, extent, 0)?;
+    view.progress.ending = Some(Ending::Resident(Handover { events, first, ..handover }.into()));
+    view.progress.gaps = Default::default();
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Readiness::{BeginsAnew, Continues, Lacking};
+    use super::*;
+
+    #[test]
+    fn only_a_refutation_lets_a_room_take_over_that_lacks_the_member_s_bans() {
+        let [head, ban, removal] = [0, 1, 2].map(|it| EventId::from_bytes([it; 32]));
+        let rooms: [&[_]; 4] = [&[], &[removal], &[ban], &[ban, head]];
+        let table = [
+            (None, [Lacking, Lacking, Lacking, Continues]),
+            (Some(Ending::Lost), [Lacking, Lacking, BeginsAnew, Continues]),
+            (Some(Ending::Removed(None)), [Lacking, BeginsAnew, BeginsAnew, Continues]),
+            (Some(Ending::Refuted), [BeginsAnew; 4]),
+        ];
+        for (ending, expected) in table {
+            let (ban_heads, last_readable) = (vec![ban], Some((vec![removal], String::new())));
+            let progress = Progress { ending, ban_heads, last_readable, ..Progress::at_head(head) };
+            assert_eq!(rooms.map(|room| progress.readiness(&[], |id| room.contains(id))), expected);
+        }
+    }
+}
