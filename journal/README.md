@@ -221,6 +221,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A resident fell back to its old membership once witnesses were named again](bugs/a-resident-fell-back-to-its-old-membership.md).
 - [After `forget-join`, the retry of an undelivered send got 503 for good](bugs/a-retry-after-forget-join-got-503-for-good.md).
 - [The retry of a message that had crossed a kick got 503 for good](bugs/a-retry-beside-a-kick-got-503-for-good.md).
+- [On a server with over 4,096 rooms, a replica that had been away deleted a live room](bugs/a-forgotten-undeletion-cost-a-live-room.md).
+- [A replica that was put back on the list deleted a restored room, with its newer events](bugs/a-returning-replica-deleted-a-restored-room.md).
 - [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).
 - [An answer that was being read slowly was cut off as idle](bugs/a-slow-reader-was-taken-for-idle.md).
 - [A stuck room kept out the one server that had its missing events](bugs/a-stuck-room-kept-out-the-server-with-its-cure.md).
@@ -441,6 +443,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member could not become a resident once its first residents or its first user had gone](bugs/an-old-member-could-not-become-a-resident.md).
 - [`auto_join` left a member as it was, and stopped following upgrades](bugs/auto-join-lost-its-way.md).
 - [Any user could make members drop their timelines](bugs/backdated-events-emptied-members-timelines.md).
+- [After a wrong clock, an old deletion removed a room that had been imported or restored since](bugs/a-wrong-clock-let-an-old-deletion-win.md).
+- [A confirmed deletion on a restored server was undone by an earlier undeletion](bugs/an-earlier-undeletion-undid-a-confirmed-deletion.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).

@@ -648,6 +648,7 @@ def reset_among_many_heads_is_listed():
     require(within(40, lambda: server.ok("the resets", in_room(room, "resets")).json["total"]), "the current state has lost the ban for 40 s, and `resets` says total: 0")
 
 
+@must_hold
 def slow_clock_deletes_no_restored_room():
     """A room is deleted on two replicas. A is restored from before that, with a clock that is two minutes behind. It gives B up, and
     acknowledges a message. B comes back. In the control the clock is right."""

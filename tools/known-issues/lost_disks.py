@@ -255,6 +255,7 @@ def posted_room_outlasts_a_disk_while_its_key_is_missing():
     require_alike(pair, room, patience=40)
 
 
+@must_hold
 def long_absent_replica_brings_no_deletion_back():
     """A room is deleted on three replicas. While C is down it is undeleted on A and B, posted again, and used. Both then record
     4,400 more wanted rooms. C returns, and they restart. The room must stay. In the control they record 400."""
@@ -471,6 +472,7 @@ def replica_holds_a_room_again_after_a_forgotten_join():
     b.say(room, patience=60)
 
 
+@must_hold
 def fast_clock_deletes_no_imported_room():
     """A deletes a room while its clock is an hour ahead. On the machine that replaces it, the operator imports that room.
     The earlier deletion must spare it. In the control the clock was right."""
@@ -506,6 +508,7 @@ def replica_restarts_over_a_slow_link():
     b.require_ready(120)
 
 
+@must_hold
 def repeated_deletion_outranks_a_lost_undeletion():
     """A is restored to when a room was deleted. Only B, which is out of reach, knows that this was undone. The operator deletes
     the room again. If that is confirmed, the room must stay gone. In the control B is in reach."""

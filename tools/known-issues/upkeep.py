@@ -254,6 +254,7 @@ def notary_alert_ends_when_the_notary_is_back():
     require(is_quiet, "90 s after the notary's return, and while syncing with it, the resident says that no notary is in reach")
 
 
+@must_hold
 def returning_replica_deletes_no_restored_room():
     """A room is deleted on both replicas. With B away and taken off the list, A is restored from before that, the loss is accepted,
     and people talk in the room again. When B is put back on the list, the room must stay. In the control B was never taken off, and

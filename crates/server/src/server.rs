@@ -1,5 +1,7 @@
 //! One server: opening its data folder, and wiring its parts together.
 
+mod deleting;
+
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context as _, Result};
@@ -16,11 +18,11 @@ use roomstate_node::member::Members;
 use roomstate_node::metrics::Metrics;
 use roomstate_node::renewal::Renewals;
 use roomstate_node::replicas::Replicas;
-use roomstate_node::rooms::{Context, Rooms, member_erasures};
+use roomstate_node::rooms::{Context, Rooms};
 use roomstate_node::write_batch::WriteBatches;
 use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
 use roomstate_node::{errors, join, keys, proving, sync, witness};
-use roomstate_store::{Database, Folder, Losses};
+use roomstate_store::{Folder, Losses};
 use roomstate_users::Users;
 use tokio::sync::{Semaphore, SetOnce};
 
@@ -257,40 +259,6 @@ impl Server {
     /// its join without it.
     pub async fn leave_key_behind(&self, room_id: &RoomId) {
         self.joins.leave_key_behind(room_id).await;
-    }
-
-    /// Deletes a room, its parked events and its join, and refuses the room from now on.
-    pub(crate) async fn delete_room(self: &Arc<Self>, room_id: &RoomId) -> Result<(), MatrixError> {
-        let _no_join = self.joins.pause_for_deletion().await;
-        match self.joins.forget(room_id).await {
-            Err(join::JoinError::NotFound) => {}
-            forgotten => forgotten?,
-        }
-        let (server, room_id) = (self.clone(), room_id.clone());
-        errors::blocking(move || {
-            server.rooms.delete(&room_id)?;
-            server.matrix.forget(&room_id);
-            server.users.get().inspect(|users| users.note_deleted(&room_id));
-            server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
-            server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
-            server.records().transact(|records| member_erasures::forget(records, &room_id))?;
-            if !server.records().transact(Database::scrub)? {
-                server.replicas.scrub_records_soon();
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    /// Forgets that a room was deleted, so that a replica may hand it over. Says whether it was.
-    pub(crate) async fn undelete_room(&self, room_id: &RoomId) -> Result<bool, MatrixError> {
-        let (files, room_id) = (self.context.room_files.clone(), room_id.clone());
-        let undelete = move || files.undelete(&room_id).map_err(errors::unavailable);
-        let was_deleted = errors::blocking(undelete).await?;
-        if was_deleted {
-            self.replicas.reread_room_lists();
-        }
-        Ok(was_deleted)
     }
 
     /// Whether every room is caught up, but for those that are still being joined.

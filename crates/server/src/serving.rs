@@ -140,6 +140,9 @@ pub async fn serve(
 
 /// Sets the server to work without any socket. [`serve`] does this by itself.
 pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Routers> {
+    if server.replicas().all().is_empty() {
+        server.mark_rooms(false)?;
+    }
     let clients = open_for_users(server)?;
     server.members.start();
     server.joins.resume(Arc::new(server.matrix.clone()))?;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64};
+use roomstate_event::{EventId, Pdu, ServerName, base64};
 use roomstate_federation::ClientError;
 use roomstate_matrix::RemoteHistory;
 use roomstate_node::member::Member;
@@ -185,6 +185,15 @@ impl replicas::Host for SyncHost {
         async move { restore_row(server?, row).await }.boxed()
     }
 
+    fn follow_deletions(&self) -> BoxFuture<'static, Result<(), JobError>> {
+        let server = self.server();
+        async move { Ok(server?.follow_deletions().await?) }.boxed()
+    }
+
+    fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError> {
+        self.server()?.mark_rooms(are_given_up)
+    }
+
     fn acknowledged_parked(&self, after: &str) -> Result<replicas::copies::Page, JobError> {
         let server = self.server()?;
         let parked = &server.intake().parked;
@@ -211,13 +220,6 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
         copied::PLANS => server.author().note_plan(),
         copied::INVITES => server.matrix.restore_invite(&row),
-        copied::DELETED_ROOMS => {
-            let room_id = RoomId::from(&*String::from_utf8_lossy(&row.key));
-            match row.is_deleted {
-                true => drop(server.undelete_room(&room_id).await?),
-                false => server.delete_room(&room_id).await?,
-            }
-        }
         _ => {}
     }
     Ok(())

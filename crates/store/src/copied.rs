@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::SystemTime;
 
-use roomstate_event::RoomId;
 use serde::{Deserialize, Serialize};
 
 use crate::Database;
@@ -25,8 +24,10 @@ pub const APPROVALS: &str = "approvals";
 pub const ASSUMPTIONS: &str = "assumptions";
 /// What each fraud proof shows, by the server that it convicts.
 pub const CONVICTIONS: &str = "convictions";
-/// The rooms that the operator has deleted, by room ID.
+/// The rooms that the operator has deleted under an earlier version, by room ID.
 pub const DELETED_ROOMS: &str = "deleted rooms";
+/// The [marks](ROOM_MARKS) that a deletion has seen, as keys without values.
+pub const ENDED_MARKS: &str = "ended marks";
 /// Fraud proofs, by the server that they convict.
 pub const FRAUD_PROOFS: &str = "fraud";
 /// The open invites of this server's users.
@@ -39,8 +40,10 @@ pub const OWN_KEYS: &str = "own keys";
 pub const PLANS: &str = "plans";
 /// The hashes of the registration tokens that were in force when a loss was accepted.
 pub const RETIRED_TOKENS: &str = "retired tokens";
+/// Each time that a room came to be wanted: its ID and a random mark, as a key without a value.
+pub const ROOM_MARKS: &str = "room marks";
 /// All those tables.
-pub const TABLES: [&str; 13] = [
+pub const TABLES: [&str; 15] = [
     ACCOUNTS,
     ALIASES,
     APPOINTMENTS,
@@ -48,12 +51,14 @@ pub const TABLES: [&str; 13] = [
     ASSUMPTIONS,
     CONVICTIONS,
     DELETED_ROOMS,
+    ENDED_MARKS,
     FRAUD_PROOFS,
     INVITES,
     JOINS,
     OWN_KEYS,
     PLANS,
     RETIRED_TOKENS,
+    ROOM_MARKS,
 ];
 
 /// The [`Stamp`] of each of our own rows, under its [name](Row::name).
@@ -120,6 +125,28 @@ pub fn is_deleted(records: &mut Database, table: &str, key: &[u8]) -> io::Result
     Ok(stored.as_deref().and_then(Stamp::read).is_some_and(|(stamp, _)| stamp.is_deleted))
 }
 
+/// The keys of our own rows of a table that are remembered as deleted.
+pub(crate) fn deleted_keys(records: &mut Database, table: &str) -> io::Result<Vec<Vec<u8>>> {
+    let rows = stamped_rows(records, VERSIONS_TABLE)?.into_iter();
+    Ok(rows.filter(|it| it.is_deleted && it.table == table).map(|it| it.key).collect())
+}
+
+/// Keeps our own value against a replica's copy of that row, and says whether we have one.
+pub(crate) fn outrank(records: &mut Database, copy: &Row) -> io::Result<bool> {
+    let Some(value) = records.get(&copy.table, &copy.key)? else { return Ok(false) };
+    if held_version(records, copy)? < Some(copy.version) {
+        count_on_from(records, copy.version)?;
+        renew(records, &copy.table, &copy.key, value)?;
+    }
+    Ok(true)
+}
+
+/// Whether we have no trace of one of our own rows, and have forgotten deletions that are later than it.
+pub(crate) fn may_be_forgotten(records: &mut Database, row: &Row) -> io::Result<bool> {
+    let forgotten = counter(records, &forgotten_key(&row.table))?;
+    Ok(row.version < forgotten && held_version(records, row)?.is_none())
+}
+
 /// Takes a row from a replica, and says whether it was newer than ours.
 pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
     let held = held_version(records, row)?;
@@ -127,8 +154,8 @@ pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
     if held >= Some(row.version) || !is_known_table {
         return Ok(false);
     }
-    if row.owner.is_none() && row.version > last_version(records)? {
-        set_counter(records, LAST_VERSION, row.version)?;
+    if row.owner.is_none() {
+        count_on_from(records, row.version)?;
     }
     row.store(records).map(|()| true)
 }
@@ -193,25 +220,6 @@ pub(crate) fn salvage(
         _ => {}
     }
     rescued.put(table, key, value)
-}
-
-/// An older version of this program kept no trace of a deletion that was undone. So a folder that
-/// has lost nothing says at its upgrade which rooms are wanted: the `held` and the joined ones. That
-/// outranks the deletions in its old backups, and its own deletions outrank that. Any later change wins.
-pub(crate) fn date_deletions(records: &mut Database, held: &[RoomId]) -> io::Result<()> {
-    let mut stamps = BTreeMap::new();
-    let wanted = Stamp { version: 1, is_deleted: true };
-    stamps.extend(held.iter().map(|room_id| (room_id.as_bytes().to_vec(), wanted)));
-    records.each(JOINS, |room_id, _| _ = stamps.insert(room_id.into(), wanted))?;
-    let deleted = Stamp { version: 2, is_deleted: false };
-    records.each(DELETED_ROOMS, |room_id, _| _ = stamps.insert(room_id.into(), deleted))?;
-    for (room_id, stamp) in stamps {
-        let name = Row::own(DELETED_ROOMS, &room_id).name();
-        if records.get(VERSIONS_TABLE, &name)?.is_none() {
-            records.put(VERSIONS_TABLE, &name, &stamp.to_bytes())?;
-        }
-    }
-    Ok(())
 }
 
 /// Gives the rows of an older version of this program their first version. A row that damage has
@@ -314,7 +322,7 @@ fn stamped_rows(records: &mut Database, table: &str) -> io::Result<Vec<Row>> {
     Ok(rows)
 }
 
-fn next_version(records: &mut Database) -> io::Result<u64> {
+pub(crate) fn next_version(records: &mut Database) -> io::Result<u64> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let version = now_ms.max(last_version(records)? + 1);
     records.has_rows_to_copy = true;
@@ -342,8 +350,24 @@ fn count_deletion(records: &mut Database) -> io::Result<()> {
         if *newer > most {
             records.delete(row.stamp_table(), &row.name())?;
         }
+        if *newer == most + 1 && row.owner.is_none() {
+            raise_counter(records, &forgotten_key(&row.table), row.version)?;
+        }
     }
     Ok(())
+}
+
+/// Of the counter that has the version of the newest deletion which is forgotten in one of our own tables.
+fn forgotten_key(table: &str) -> Vec<u8> {
+    format!("forgotten in {table}").into()
+}
+
+fn count_on_from(records: &mut Database, version: u64) -> io::Result<()> {
+    raise_counter(records, LAST_VERSION, version)
+}
+
+fn raise_counter(records: &mut Database, key: &[u8], value: u64) -> io::Result<()> {
+    if value > counter(records, key)? { set_counter(records, key, value) } else { Ok(()) }
 }
 
 fn counter(records: &mut Database, key: &[u8]) -> io::Result<u64> {

@@ -74,6 +74,11 @@ pub enum Cause {
 }
 
 impl Loss {
+    /// Whether it may have taken whole rooms, and any of the server's records.
+    pub fn is_of_server(&self) -> bool {
+        self.room_id.is_none() && !matches!(self.cause, Cause::SigningKey | Cause::Unreadable)
+    }
+
     /// Whether the server's records were salvaged, so that any of their rows may be missing.
     pub fn has_salvaged_records(&self) -> bool {
         self.room_id.is_none()

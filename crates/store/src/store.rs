@@ -3,15 +3,13 @@
 use std::path::Path;
 use std::{fs, io};
 
-use roomstate_event::RoomId;
-
 use crate::commit_count::{self, CommitCount};
-use crate::copied::DELETED_ROOMS;
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
 use crate::lock::Lock;
 use crate::losses::{RECORDS_SET_ASIDE, has_lost_everywhere, record_in};
 use crate::repair::{cause_of, open_undamaged, repair};
+use crate::room_files::{forget_open_deletions, prepare_marks};
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
 
 /// An open data folder. No other process can open it while any of its parts is in use.
@@ -92,12 +90,8 @@ impl Store {
             check_first_start(&folder, &mut database)?;
         }
         format::stamp(&mut database, server_name)?;
-        if crate::copied::last_version(&mut database)? == 0 && !has_lost_everywhere(&mut database)?
-        {
-            let held = RoomFiles::listed_in(&mut database)?;
-            crate::copied::date_deletions(&mut database, &held)?;
-        }
         crate::copied::reconcile(&mut database)?;
+        prepare_marks(&mut database)?;
         database.count_commits_in(count)?;
         files::create_private_folder(&folder.joins())?;
         files::create_private_folder(&folder.states())?;
@@ -177,13 +171,4 @@ fn open_or_repair(folder: &Folder) -> io::Result<Database> {
         }
         other => Ok(other?.0),
     }
-}
-
-/// A salvaged row may be older than its room's file, which must not be deleted on its word. Such a
-/// deletion was undone since, or never acknowledged, or comes back from a replica.
-fn forget_open_deletions(folder: &Folder, rescued: &mut Database) -> io::Result<()> {
-    let mut rooms = Vec::new();
-    rescued.each(DELETED_ROOMS, |id, _| rooms.push(RoomId::from(&*String::from_utf8_lossy(id))))?;
-    rooms.retain(|room_id| folder.room_file(room_id).exists());
-    rooms.iter().try_for_each(|room_id| rescued.delete(DELETED_ROOMS, room_id.as_bytes()))
 }

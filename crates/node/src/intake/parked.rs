@@ -196,6 +196,7 @@ impl Parked {
                     }
                     let line = serde_json::to_vec(&entry)?;
                     records.put(TABLE, &name, &[&line, &b"\n"[..], &json].concat())?;
+                    self.context.room_files.mark_parked(records, &entry.room_id)?;
                     self.forget(&mut index, &name);
                     self.want_key_of(&entry);
                     index.insert(name, entry);
@@ -283,6 +284,11 @@ impl Parked {
             .filter(|(_, it)| it.room_id == *room_id)
             .map(|(name, _)| *name)
             .collect()
+    }
+
+    /// The rooms of which some event is parked.
+    pub fn rooms(&self) -> Vec<RoomId> {
+        self.index.lock().entries.values().map(|it| it.room_id.clone()).collect()
     }
 
     /// Leaves events out of the [overview](Self::overview) until the next start, because their room has

@@ -454,10 +454,8 @@ impl Joins {
 
     /// Ends the refusal of a deleted room, for a join that a contact has taken.
     pub async fn undelete(&self, room_id: &RoomId) -> Result<(), JobError> {
-        let was_deleted = self.rooms.require_not_deleted(room_id).is_err();
         let (rooms, room_id) = (self.rooms.clone(), room_id.clone());
-        errors::blocking_job(move || rooms.overrule_deletions(&room_id)).await?;
-        if was_deleted {
+        if errors::blocking_job(move || rooms.undelete(&room_id)).await? {
             // A join goes ahead without copies. The replicas are told again until they have heard.
             let _ = self.residency.replicas.save_records(None).await;
         }
@@ -481,16 +479,7 @@ impl Joins {
         }
         if self.has_only_fetched_part_of(room_id).await {
             let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
-            let delete = move || {
-                rooms.delete(&room_id)?;
-                rooms
-                    .context()
-                    .room_files
-                    .undelete(&room_id)
-                    .map(drop)
-                    .map_err(JobError::unavailable)
-            };
-            errors::blocking_job(delete).await?;
+            errors::blocking_job(move || rooms.discard(&room_id)).await?;
         }
         self.members.end(room_id, Successor::None).await.map_err(JobError::from)?;
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));

@@ -122,6 +122,9 @@ impl Driver {
             self.follow_losses();
             while let Some(action) = { replicas.0.inventory.lock().poll_action() } {
                 if action == InventoryAction::CaughtUp {
+                    let (marking, are_given_up) = (replicas.clone(), self.has_given_up);
+                    let mark = move || marking.host().mark_rooms(are_given_up);
+                    let Ok(()) = errors::blocking_job(mark).await else { return };
                     self.agree().await;
                 }
                 self.act(action);

@@ -96,6 +96,12 @@ pub trait Host: Send + Sync + 'static {
     /// Puts into effect one of our own rows that has come back from a replica, and is stored.
     fn restore_row(&self, row: Row) -> BoxFuture<'static, Result<(), JobError>>;
 
+    /// Carries out the deletions of rooms that have come back from a replica, and their undoing.
+    fn follow_deletions(&self) -> BoxFuture<'static, Result<(), JobError>>;
+
+    /// [Marks](roomstate_store::RoomFiles::mark_all) all rooms that the server has anything of. It blocks.
+    fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError>;
+
     /// A page of the parked events whose deliverers were told that they are saved. It blocks.
     fn acknowledged_parked(&self, after: &str) -> Result<copies::Page, JobError>;
 }

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, base64};
 use roomstate_federation::{ClientError, KeyDocument, MatrixError, Signed};
 use roomstate_protocol::{Backoff, Timers};
-use roomstate_store::Database;
 use roomstate_store::copied::{self, Row};
+use roomstate_store::{Database, HandBack};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -248,19 +248,18 @@ async fn take_rows(
     let Some(taken) = replicas.0.taken.by_replica.get(replica) else { return Ok(()) };
     let mut taken = taken.lock().await;
     let mut query = RowQuery { after: String::new(), taken: taken.filter(|_| only_changes) };
-    let mut at_first_page = None;
+    let (mut at_first_page, mut hand_back) = (None, None);
     loop {
         let RowPage { rows, progress } = ask(replicas, replica, ROWS_PATH, &query).await?;
         if at_first_page.get_or_insert(progress).run != progress.run {
             return Err(ClientError::BadResponse("it has restarted meanwhile".into()));
         }
-        let Some(last) = rows.last() else { break };
-        query.after = base64::encode(last.name());
-        let is_full = rows.iter().map(Row::bytes).sum::<usize>() >= PAGE_BYTES;
+        query.after = rows.last().map(|it| base64::encode(it.name())).unwrap_or_default();
+        let is_last = rows.iter().map(Row::bytes).sum::<usize>() < PAGE_BYTES;
         // A row that is stored must also take effect, even if whoever asked has hung up.
-        let merging = tokio::spawn(merge(replicas.clone(), replica.clone(), rows));
-        merging.await.map_err(JobError::internal)??;
-        if !is_full {
+        let merging = merge(replicas.clone(), replica.clone(), rows, hand_back, is_last);
+        hand_back = tokio::spawn(merging).await.map_err(JobError::internal)??;
+        if is_last {
             break;
         }
     }
@@ -268,34 +267,46 @@ async fn take_rows(
     Ok(())
 }
 
-async fn merge(replicas: Replicas, from: ServerName, rows: Vec<Row>) -> Result<(), JobError> {
+/// Takes one page. The `hand_back` begins with the first of our own rows, and goes on to the next page.
+async fn merge(
+    replicas: Replicas,
+    from: ServerName,
+    rows: Vec<Row>,
+    mut hand_back: Option<HandBack>,
+    is_last: bool,
+) -> Result<Option<HandBack>, JobError> {
     let own_name = replicas.0.context.settings.name.clone();
-    let _alone = match rows.iter().any(|row| row.owner.as_deref() == Some(&*own_name)) {
-        true => Some(replicas.0.taken.restoring.lock().await),
-        false => None,
-    };
+    let has_own_rows =
+        hand_back.is_some() || rows.iter().any(|row| row.owner.as_deref() == Some(&*own_name));
+    let _alone = if has_own_rows { Some(replicas.0.taken.restoring.lock().await) } else { None };
     let merge = move |records: &mut Database| {
-        let (mut returned, mut has_replaced_words) = (Vec::new(), false);
+        let mut changed = Vec::new();
         for row in rows {
             let owner = row.owner.clone().unwrap_or_else(|| from.to_string());
             let row = Row { owner: Some(owner).filter(|it| *it != *own_name), ..row };
-            if copied::merge(records, &row)? {
-                has_replaced_words |= [copied::JOINS, copied::PLANS].contains(&&*row.table);
-                returned.extend(row.owner.is_none().then_some(row));
-            }
+            let is_news = match row.owner {
+                Some(_) => copied::merge(records, &row)?,
+                None => hand_back.get_or_insert_default().take(records, &row)?,
+            };
+            changed.extend(is_news.then_some(row));
         }
-        Ok((returned, has_replaced_words))
+        if let Some(hand_back) = hand_back.take_if(|_| is_last) {
+            changed.extend(hand_back.finish(records)?);
+        }
+        Ok((changed, hand_back))
     };
-    let context = &replicas.0.context;
-    let (returned, has_replaced_words) = context.records.run(merge).await?;
+    let (changed, hand_back) = replicas.0.context.records.run(merge).await?;
     // The earlier version may have had words that are redacted now, or will be.
-    if has_replaced_words {
+    if changed.iter().any(|row| [copied::JOINS, copied::PLANS].contains(&&*row.table)) {
         replicas.scrub_records_soon();
     }
-    for row in returned {
+    for row in changed.into_iter().filter(|row| row.owner.is_none()) {
         replicas.host().restore_row(row).await?;
     }
-    Ok(())
+    if has_own_rows && is_last {
+        replicas.host().follow_deletions().await?;
+    }
+    Ok(hand_back)
 }
 
 async fn ask<T: DeserializeOwned>(

@@ -241,9 +241,7 @@ impl Context {
 
     /// The listed losses that may have taken whole rooms, whether or not they were made good.
     pub(crate) fn losses_of_server(&self) -> impl Iterator<Item = Loss> {
-        self.losses.all().into_iter().filter(|it| {
-            it.room_id.is_none() && !matches!(it.cause, Cause::SigningKey | Cause::Unreadable)
-        })
+        self.losses.all().into_iter().filter(Loss::is_of_server)
     }
 
     /// Takes over a replica's loss. Of the rooms that are here, it concerns only those that were

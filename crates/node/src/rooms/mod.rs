@@ -48,7 +48,7 @@ pub use roomstate_protocol::admission::Source;
 pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
-use roomstate_store::Loss;
+use roomstate_store::{Loss, RoomFiles};
 use tokio::sync::{Notify, mpsc, watch};
 
 pub(crate) use self::banned::banned_users;
@@ -212,22 +212,44 @@ impl Rooms {
     }
 
     /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot
-    /// be [added](Self::add) again until it is [undeleted](roomstate_store::RoomFiles::undelete).
-    /// It blocks.
+    /// be [added](Self::add) again until it is [undeleted](Self::undelete). It blocks.
     pub fn delete(&self, room_id: &RoomId) -> Result<(), JobError> {
+        self.remove(room_id, |files| files.delete(room_id).map(|()| true)).map(drop)
+    }
+
+    /// The same for a deletion that has come back from a replica, [unless it spares the
+    /// room](RoomFiles::delete_if_ended). Says whether the room is deleted.
+    pub fn delete_if_ended(&self, room_id: &RoomId) -> Result<bool, JobError> {
+        self.remove(room_id, |files| files.delete_if_ended(room_id))
+    }
+
+    /// Like [`delete`](Self::delete), but the room can be added again.
+    pub fn discard(&self, room_id: &RoomId) -> Result<(), JobError> {
+        self.remove(room_id, |files| files.discard(room_id).map(|()| true)).map(drop)
+    }
+
+    fn remove(
+        &self,
+        room_id: &RoomId,
+        remove_files: impl FnOnce(&RoomFiles) -> std::io::Result<bool>,
+    ) -> Result<bool, JobError> {
         let _adding = self.adding.lock();
         let room = self.registry.write().handles.remove(room_id);
         room.iter().for_each(RoomHandle::close);
         let Context { room_files, partial_rooms, records, .. } = &*self.context;
+        IdleNote::forget(&self.context, room_id)?;
+        if !remove_files(room_files).map_err(|error| self.fail(room_id, &error))? {
+            let standing = Standing::after_restart(&self.context, room_id);
+            room.iter().for_each(|it| drop(self.insert(it.create().clone(), standing, None)));
+            return Ok(false);
+        }
         KnownResidents::forget(records, room_id)?;
         self.context.hearings.forget(room_id);
         records.transact(|it| crate::rooms::unread_events::forget(it, room_id))?;
         own_events::forget_own_events(&self.context, room_id)?;
-        IdleNote::forget(&self.context, room_id)?;
-        let deleted = room_files.delete(room_id).and_then(|()| partial_rooms.remove(room_id));
-        deleted.map_err(|error| self.fail(room_id, &error))?;
+        partial_rooms.remove(room_id).map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = room_id.as_str(), "deleted a room");
-        Ok(())
+        Ok(true)
     }
 
     /// Whether a room is deleted, once any deletion that is under way has ended. It blocks.
@@ -236,18 +258,18 @@ impl Rooms {
         self.context.room_files.is_deleted(room_id)
     }
 
-    /// Ends a room's deletion, [also one that only a replica remembers](roomstate_store::RoomFiles::overrule_deletions).
-    /// It blocks.
-    pub fn overrule_deletions(&self, room_id: &RoomId) -> Result<(), JobError> {
+    /// Ends a room's deletion, [also one that only a replica remembers](RoomFiles::undelete), and says
+    /// whether it was deleted here. It blocks.
+    pub fn undelete(&self, room_id: &RoomId) -> Result<bool, JobError> {
         let _adding = self.adding.lock();
-        self.context.room_files.overrule_deletions(room_id).map_err(|it| self.fail(room_id, &it))
+        self.context.room_files.undelete(room_id).map_err(|it| self.fail(room_id, &it))
     }
 
     /// Keeps a room that is held from a deletion that only a replica remembers. It blocks.
     pub fn keep(&self, room_id: &RoomId) -> Result<(), JobError> {
         let _adding = self.adding.lock();
-        let kept = self.get(room_id).map(|_| self.context.room_files.overrule_deletions(room_id));
-        kept.unwrap_or(Ok(())).map_err(|error| self.fail(room_id, &error))
+        let kept = self.get(room_id).map(|_| self.context.room_files.undelete(room_id));
+        kept.transpose().map(drop).map_err(|error| self.fail(room_id, &error))
     }
 
     /// Refuses a room that the operator has deleted.

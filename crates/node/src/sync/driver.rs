@@ -369,6 +369,8 @@ impl Driver {
             if room.is_whole() && !syncing.host().may_take_over(room)? {
                 return Ok(false);
             }
+            let (files, room_id) = (room.context.room_files.clone(), room.room_id().clone());
+            files.copy_marks(&room_id, room.log_mut())?;
             room.mark_caught_up();
             renew_residents(room, &sources).map(|()| true)
         };

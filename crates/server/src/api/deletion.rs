@@ -33,6 +33,8 @@ pub(super) async fn delete_room(
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
     errors::detached(async move {
+        // A deletion ends only the marks that it has seen.
+        server.replicas().require_heard().await?;
         let has_something = server.joins.is_stored(&room_id).await?
             || server.rooms.require_not_deleted(&room_id).is_err()
             || server.losses().unreadable(&room_id).is_some()
@@ -66,8 +68,6 @@ pub(super) async fn undelete_room(
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
     let was_deleted = server.undelete_room(&room_id).await?;
-    let rooms = server.rooms.clone();
-    errors::blocking(move || Ok(rooms.overrule_deletions(&room_id)?)).await?;
     // An earlier request may have been refused for want of a copy.
     super::copy_decision(&server, None).await?;
     match was_deleted {

@@ -75,12 +75,6 @@ pub(super) async fn accept_losses(
             room.mark_whole().await?;
         }
     }
-    if is_for_all && !server.replicas().awaited().is_empty() {
-        // These rooms are about to take events, and a replica that is given up may come back.
-        let rooms = server.rooms.clone();
-        let keep = move || rooms.all().iter().try_for_each(|room| rooms.keep(room.room_id()));
-        errors::blocking(move || Ok(keep()?)).await?;
-    }
     let has_old_records = server.may_lack_rooms()
         || server.losses().outstanding().iter().any(|it| it.room_id.is_none());
     if let Some(clients) = server.client_api.get().filter(|_| is_for_all && has_old_records) {

@@ -1,21 +1,25 @@
 //! The rooms in a data folder: listing, adding, loading, repairing and deleting them.
 
+mod deleting;
+
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::RwLock;
 use roomstate_event::{EventError, Pdu, RoomId, RoomVersion};
 use roomstate_room::{FalseTop, Restoring, Room, RoomError};
 
+pub(crate) use self::deleting::{forget_open_deletions, prepare_marks};
 use crate::commit_count::CommitCount;
-use crate::copied::{self, DELETED_ROOMS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::journal::Journal;
-use crate::repair::{REPLACEMENTS, cause_of, open_undamaged, repair, rescue_events, room_in};
+use crate::marks::room_id_in;
+use crate::repair::{cause_of, open_undamaged, repair, rescue_events, room_in};
 use crate::{Cause, Database, Folder, Loss, Losses, Records, is_damage, list_event_ids};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:
@@ -24,8 +28,6 @@ use crate::{Cause, Database, Folder, Loss, Losses, Records, is_damage, list_even
 const CREATE_TABLE: &str = "create";
 /// The rooms that the operator has brought since the replicas were last heard.
 const EARLY_TABLE: &str = "early rooms";
-/// A deleted room has this value until its files are gone, so that a crash leaves none behind.
-const FILES_REMAIN: &[u8] = b"files remain";
 
 /// A room's ID, and its create event if that can be read.
 type StoredCreate = (RoomId, Result<Pdu, EventError>);
@@ -37,30 +39,16 @@ pub struct RoomFiles {
     records: Records,
     losses: Losses,
     deleted: Arc<RwLock<HashSet<RoomId>>>,
+    /// Whether all rooms have been [marked](Self::mark_all) in this run.
+    is_marking: Arc<AtomicBool>,
 }
 
 impl RoomFiles {
     /// Finishes any deletion that a crash has interrupted.
     pub(crate) fn open(folder: Folder, records: Records, losses: Losses) -> io::Result<Self> {
-        let mut deleted = Vec::new();
-        records.transact(|records| {
-            records.each(DELETED_ROOMS, |room_id, value| {
-                deleted.push((
-                    RoomId::from(&*String::from_utf8_lossy(room_id)),
-                    value == FILES_REMAIN,
-                ));
-            })
-        })?;
-        let files = Self { folder, records, losses, deleted: Arc::default() };
-        for (room_id, files_remain) in deleted {
-            // A deletion that has come back from a replica may not have been carried out yet.
-            let listed = files.records.transact(|it| it.get(CREATE_TABLE, room_id.as_bytes()))?;
-            if files_remain || listed.is_some() {
-                files.delete(&room_id)?;
-            }
-            files.deleted.write().insert(room_id);
-        }
-        Ok(files)
+        let (deleted, is_marking) = Default::default();
+        let files = Self { folder, records, losses, deleted, is_marking };
+        files.recall_deletions().map(|()| files)
     }
 
     /// The create event of every room in the folder. A file that is not listed yet is added,
@@ -91,58 +79,21 @@ impl RoomFiles {
     /// The IDs of the rooms that the server's records list.
     pub fn listed_in(records: &mut Database) -> io::Result<Vec<RoomId>> {
         let mut rooms = Vec::new();
-        records
-            .each(CREATE_TABLE, |id, _| rooms.push(RoomId::from(&*String::from_utf8_lossy(id))))?;
+        records.each(CREATE_TABLE, |id, _| rooms.push(room_id_in(id)))?;
         Ok(rooms)
     }
 
     /// Lists a room durably. Its database is made when it is first [loaded](Self::load).
     pub fn add(&self, create: &Pdu) -> io::Result<()> {
+        let room_id = &create.room_id().into();
         // The count comes first, so that a listed room without one has lost it.
-        CommitCount::begin(&self.folder.room_file(&create.room_id().into()))?;
-        self.undelete(&create.room_id().into())?;
-        self.records.transact(|records| store_create(records, create))
-    }
-
-    /// Deletes a room, which must not be open, and remembers that it did. Whatever was known to be
-    /// lost of the room is accepted.
-    pub fn delete(&self, room_id: &RoomId) -> io::Result<()> {
-        self.records.transact(|records| {
-            records.delete(CREATE_TABLE, room_id.as_bytes())?;
-            if records.get(DELETED_ROOMS, room_id.as_bytes())?.is_none() {
-                copied::put(records, DELETED_ROOMS, room_id.as_bytes(), b"")?;
-            }
-            records.put(DELETED_ROOMS, room_id.as_bytes(), FILES_REMAIN)
-        })?;
-        self.deleted.write().insert(room_id.into());
-        self.remove_files(room_id)
-    }
-
-    /// Whether the operator has deleted this room, so that nobody else may bring it back.
-    pub fn is_deleted(&self, room_id: &RoomId) -> bool {
-        self.deleted.read().contains(room_id)
-    }
-
-    /// Forgets that a room was deleted, and says whether it was. Its events do not come back by this.
-    pub fn undelete(&self, room_id: &RoomId) -> io::Result<bool> {
-        if !self.is_deleted(room_id) {
-            return Ok(false);
+        CommitCount::begin(&self.folder.room_file(room_id))?;
+        if self.is_deleted(room_id) {
+            self.undelete(room_id)?;
         }
         self.records.transact(|records| {
-            match records.get(DELETED_ROOMS, room_id.as_bytes())? {
-                Some(_) => copied::delete(records, DELETED_ROOMS, room_id.as_bytes()),
-                None => Ok(()),
-            }
-        })?;
-        Ok(self.deleted.write().remove(room_id))
-    }
-
-    /// Records that the operator wants a room. That ends its deletion, and outranks any earlier one
-    /// that this disk has lost and a replica may yet hand back.
-    pub fn overrule_deletions(&self, room_id: &RoomId) -> io::Result<()> {
-        self.records.transact(|it| copied::delete(it, DELETED_ROOMS, room_id.as_bytes()))?;
-        self.deleted.write().remove(room_id);
-        Ok(())
+            self.mark_new(records, room_id).and_then(|()| store_create(records, create))
+        })
     }
 
     /// Lists a room whose file the operator has brought. After a loss that may be an old copy. An
@@ -153,7 +104,7 @@ impl RoomFiles {
             self.losses.all().into_iter().find(|it| it.room_id.is_none() && it.recovered_alone);
         loss.iter().try_for_each(|loss| self.losses.pass_on(loss, &room_id))?;
         self.note_early(&room_id)?;
-        self.overrule_deletions(&room_id)?;
+        self.undelete(&room_id)?;
         self.add(create)
     }
 
@@ -170,7 +121,7 @@ impl RoomFiles {
         for id in early {
             let is_listed = self.records.transact(|it| it.get(CREATE_TABLE, &id))?.is_some();
             if let Some(loss) = loss.filter(|_| is_listed) {
-                self.losses.pass_on(loss, &RoomId::from(&*String::from_utf8_lossy(&id)))?;
+                self.losses.pass_on(loss, &room_id_in(&id))?;
             }
             self.records.transact(|it| it.delete(EARLY_TABLE, &id))?;
         }
@@ -200,23 +151,6 @@ impl RoomFiles {
         let file =
             room_id.map_or_else(|| self.folder.server_file(), |it| self.folder.room_file(it));
         self.folder.damaged_copies_of(&file)
-    }
-
-    fn remove_files(&self, room_id: &RoomId) -> io::Result<()> {
-        let file = self.folder.room_file(room_id);
-        remove_database(&file)?;
-        REPLACEMENTS.iter().try_for_each(|it| remove_database(&file.with_extension(it)))?;
-        remove_if_there(&CommitCount::path(&file))?;
-        self.folder.age_note(&file).iter().try_for_each(|note| remove_if_there(note))?;
-        // The second is the note of earlier releases.
-        let note = self.folder.residents_note_file(room_id);
-        [&note, &note.with_extension("removals")]
-            .into_iter()
-            .try_for_each(|it| remove_if_there(it))?;
-        self.folder.damaged_copies_of(&file).iter().try_for_each(|copy| remove_if_there(copy))?;
-        sync_folder_of(&file)?;
-        self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
-        self.records.transact(|records| records.put(DELETED_ROOMS, room_id.as_bytes(), b""))
     }
 
     /// Adds the room that `build` makes in the database that it is given: all of it, or nothing.
@@ -329,6 +263,7 @@ impl RoomFiles {
         if database.get(CREATE_TABLE, create.room_id().as_bytes())?.is_none() {
             store_create(&mut database, create)?;
         }
+        self.copy_marks(&create.room_id().into(), &mut database)?;
         let room = match read {
             Some(Ok(read)) if database.records() > 1 => Room::finish_restoring(read, database),
             _ => room_in(create, database),
@@ -381,7 +316,7 @@ fn stored_creates(database: &mut Database) -> io::Result<Vec<StoredCreate>> {
     let mut creates = Vec::new();
     database.each(CREATE_TABLE, |room_id, json| {
         let create = RoomVersion::of_create_event(json).and_then(|it| Pdu::parse_stored(json, it));
-        creates.push((RoomId::from(&*String::from_utf8_lossy(room_id)), create));
+        creates.push((room_id_in(room_id), create));
     })?;
     Ok(creates)
 }
