@@ -222,6 +222,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After `forget-join`, the retry of an undelivered send got 503 for good](bugs/a-retry-after-forget-join-got-503-for-good.md).
 - [The retry of a message that had crossed a kick got 503 for good](bugs/a-retry-beside-a-kick-got-503-for-good.md).
 - [On a server with over 4,096 rooms, a replica that had been away deleted a live room](bugs/a-forgotten-undeletion-cost-a-live-room.md).
+- [A refill destroyed the content that an assumed redaction only hid](bugs/a-refill-destroyed-hidden-content.md).
+- [A refilled replica was ready without the acknowledged events between two gaps](bugs/a-refill-lost-the-events-between-two-gaps.md).
+- [After an assumption by hand on one replica, the others never became ready after a restart](bugs/a-replica-never-became-ready-beside-an-assumption.md).
 - [A replica that was put back on the list deleted a restored room, with its newer events](bugs/a-returning-replica-deleted-a-restored-room.md).
 - [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).
 - [An answer that was being read slowly was cut off as idle](bugs/a-slow-reader-was-taken-for-idle.md).
@@ -444,6 +447,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [`auto_join` left a member as it was, and stopped following upgrades](bugs/auto-join-lost-its-way.md).
 - [Any user could make members drop their timelines](bugs/backdated-events-emptied-members-timelines.md).
 - [After a wrong clock, an old deletion removed a room that had been imported or restored since](bugs/a-wrong-clock-let-an-old-deletion-win.md).
+- [An assumption was confirmed without copies of its events](bugs/an-assumption-was-confirmed-without-its-events.md).
 - [A confirmed deletion on a restored server was undone by an earlier undeletion](bugs/an-earlier-undeletion-undid-a-confirmed-deletion.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).

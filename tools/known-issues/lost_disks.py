@@ -34,6 +34,7 @@ from lib.scenarios import (
 from lib.synapse import Synapse
 
 
+@must_hold
 def refill_keeps_messages_between_gaps():
     """Three replicas follow a Synapse across two gaps, as the guide says, and A's user speaks after each. The machines
     are then replaced one by one, each when the last is ready. Both messages must remain. In the control there is one gap."""
@@ -73,6 +74,7 @@ def refill_keeps_messages_between_gaps():
     require(all(it == [200, 200] for it in found.values()), f"all are ready, and the two acknowledged messages get {found}")
 
 
+@must_hold
 def replica_restarts_beside_an_assumption():
     """A's operator assumes a state by hand. B, which makes no use of that, is stopped and started. It must become ready.
     In the control the event just waits."""
@@ -304,6 +306,7 @@ def forgotten_join_stays_forgotten():
     require(a.call(in_room(room, "join")).status == 404, "the join that was confirmed as forgotten is back")
 
 
+@must_hold
 def refill_destroys_nothing_on_an_assumption():
     """A redaction that rests on an assumption hides a message. Both machines are replaced, one after the other is ready, and
     the assumption is withdrawn. The message must have its words again. In the control both are only restarted."""
@@ -420,6 +423,7 @@ def joined_room_comes_back_after_a_lost_disk():
             require(within(20, lambda: a.state(room).status == 200), f"the room gets {a.state(room)}, also after a new join has ended with {again}")
 
 
+@must_hold
 def assumption_comes_back_with_its_events():
     """A assumes a state `from` another server, which also gives an event of that state. After A's machine is replaced, the
     assumption must be in force again. In the control A is only restarted."""

@@ -40,6 +40,10 @@ impl Host for SyncHost {
     }
 
     fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
+        // Otherwise the room would serve its present from before a gap that the operator has closed.
+        if room.waiting_len() > 0 && !crate::assumed::apply_now(room)? {
+            return Ok(false);
+        }
         let join = self.server()?.joins.get(room.room_id()).ok().and_then(|it| it.status());
         let Some(join) = join.filter(|it| it.error.is_none()) else { return Ok(true) };
         let has = |id: &EventId| room.position(id).is_some();

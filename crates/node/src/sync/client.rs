@@ -65,6 +65,12 @@ impl Remote<'_> {
         self.ids(path, part.len().div_ceil(step)).await
     }
 
+    /// The IDs in a part of a replica's log, with its outliers.
+    pub async fn stored(&self, part: Range<usize>) -> Result<Vec<EventId>, ClientError> {
+        let endpoint = format!("log?from={}&to={}&step=1&stored=true", part.start, part.end);
+        self.ids(self.path(&endpoint), part.len()).await
+    }
+
     /// A page of its `extremities`, or of the events that are `waiting` there, and the next page's
     /// `after` if there is one.
     pub async fn page(

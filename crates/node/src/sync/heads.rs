@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use roomstate_event::ServerName;
 use roomstate_protocol::sync::wire::{Heads, MAX_HEADS};
+use roomstate_room::assumed::Source;
 
 use super::log::{self, Reader};
 use super::{Syncing, hearing};
@@ -39,7 +40,10 @@ pub(super) fn heads_for(
     }
     let (posted_waiting, waiting) = (room.posted_waiting()?, log::waiting_digest(room)?);
     let (heard, run) = (hearing::to_pass_on(&room.context, room.room_id()), Some(syncing.runs.own));
-    let prefixes = log::prefixes(room);
+    let (prefixes, has_assumed) = (log::prefixes(room), room.has_assumed_events());
+    let follows_source =
+        room.assumptions().iter().any(|it| matches!(it.1.source, Source::Named(_)));
+    let heads = Heads { has_assumed, follows_source, ..heads };
     with_wholeness(room, Heads { heard, run, prefixes, posted_waiting, waiting, ..heads })
 }
 

@@ -47,14 +47,20 @@ pub(super) async fn skip_held_prefix(
     request: &Request,
     theirs: &Heads,
 ) -> Request {
-    let (LogSummary { epoch, length, .. }, digests) = (theirs.log, theirs.prefixes.clone());
+    let epoch = theirs.log.epoch;
     let is_first = request.is_after_loss && request.cursor.is_none_or(|it| it.epoch != epoch);
-    if !(request.is_replica && is_first) || digests.is_empty() {
+    if !(request.is_replica && is_first) || theirs.prefixes.is_empty() {
         return request.clone();
     }
-    let held = move |room: &mut LiveRoom| Ok(index(room).prefixes.held_of(length, &digests));
+    let theirs = theirs.clone();
+    let held = move |room: &mut LiveRoom| Ok(held_prefix(room, &theirs));
     let position = room.run_admitted(Priority::Live, held).await.unwrap_or(0);
     Request { cursor: Some(Cursor { epoch, position }), ..request.clone() }
+}
+
+/// How much of the start of a replica's log has the same events as ours.
+pub(super) fn held_prefix(room: &mut LiveRoom, theirs: &Heads) -> usize {
+    index(room).prefixes.held_of(theirs.log.length, &theirs.prefixes)
 }
 
 pub(super) fn log_summary(room: &mut LiveRoom) -> LogSummary {
@@ -130,6 +136,21 @@ impl<'a> Reader<'a> {
         positions.filter_map(|position| self.id_at(position).transpose()).collect()
     }
 
+    /// Like [`list`](Self::list). A replica is told of the outliers too, and of no unchecked copy.
+    pub fn list_stored(
+        &mut self,
+        positions: impl Iterator<Item = Position>,
+    ) -> Result<Vec<EventId>, JobError> {
+        if !self.is_replica {
+            return self.list(positions);
+        }
+        let mut ids = Vec::new();
+        for position in positions {
+            ids.extend((!self.room.is_unverified_at(position)?).then(|| self.room.id_at(position)));
+        }
+        Ok(ids)
+    }
+
     /// One ID for each position. Where it is not told of that one, the last sample stands in.
     pub fn sample(
         &mut self,
@@ -159,16 +180,24 @@ impl<'a> Reader<'a> {
             let room = &*self.room;
             let next = plain.last().map(|last| Position::new(last.index() + 1));
             let next = next.filter(|&it| it < room.end() && room.id_at(it) == *id);
+            // A replica may come to have the last copy of what is only hidden.
+            let is_as_stored = self.is_replica && room.may_hide(id);
             let is_plain = |&position: &Position| {
-                self.removed_by.is_none() && (sees_messages || room.key_at(position).is_some())
+                !is_as_stored
+                    && self.removed_by.is_none()
+                    && (sees_messages || room.key_at(position).is_some())
             };
             if let Some(position) = next.or_else(|| room.position(id)).filter(is_plain) {
                 plain.push(position);
                 continue;
             }
             events.extend(self.room.packed_events(&std::mem::take(&mut plain), &mut bytes_left)?);
-            if bytes_left > 0
-                && let Some(event) = self.room.present().event_for(self.name, id)?
+            let event = match (bytes_left, is_as_stored) {
+                (0, _) => None,
+                (_, true) => self.room.stored_copy(id)?,
+                (_, false) => self.room.present().event_for(self.name, id)?,
+            };
+            if let Some(event) = event
                 && (self.room.keeps(id) || !crate::rooms::is_join(&event))
             {
                 let event = PackedEvent::from(&event);

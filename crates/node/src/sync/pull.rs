@@ -1,5 +1,7 @@
 //! One sync with one server: comparing with it, and carrying out the steps of a [`Pull`].
 
+mod stored;
+
 use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,7 +57,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         Some(place) => compare_and_pull(syncing, sync, (request, place), &mut clues).await,
         None => Report::new(request, Outcome::Unreachable),
     };
-    let Clues { had_gap, unusable, beyond_goal, reply, passed_on } = clues;
+    let Clues { had_gap, unusable, beyond_goal, reply, passed_on, is_behind_gap } = clues;
     let gap = match report.outcome {
         Outcome::Unhelpful => Some(unusable).filter(|it| !it.is_empty()),
         Outcome::UpToDate { .. } => Some(beyond_goal),
@@ -63,7 +65,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         Outcome::Absent if reply == Some(Reply::NotHeld) => Some(Vec::new()),
         _ => None,
     };
-    if let Some(ids) = gap.filter(|it| had_gap || !it.is_empty()) {
+    if let Some(ids) = gap.filter(|it| had_gap && !is_behind_gap || !it.is_empty()) {
         let is_unusable = matches!(report.outcome, Outcome::Unhelpful);
         let sign = Sign::Extremities(if is_unusable { ids.clone() } else { Vec::new() });
         let note = move |room: &mut LiveRoom| {
@@ -95,6 +97,8 @@ struct Clues {
     reply: Option<Reply>,
     /// Whom a replica has heard, if we have all that it had.
     passed_on: Vec<Heard>,
+    /// See [`Driver::is_behind_gap`].
+    is_behind_gap: bool,
 }
 
 async fn compare_and_pull(
@@ -163,7 +167,10 @@ async fn compare_and_pull(
     let outcome = driver.run().await;
     let ids = BTreeSet::from_iter(driver.insertion.iter().flat_map(|it| &it.unusable));
     clues.unusable.extend(ids.into_iter().take(MAX_NAMED));
-    let has_all = matches!(outcome, Outcome::UpToDate { .. }) && clues.beyond_goal.is_empty();
+    clues.is_behind_gap = driver.is_behind_gap;
+    let has_all = matches!(outcome, Outcome::UpToDate { .. })
+        && clues.beyond_goal.is_empty()
+        && !clues.is_behind_gap;
     clues.reply = Some(if has_all && is_serving { Reply::NothingNew } else { Reply::Inconclusive });
     clues.passed_on = if has_all && is_replica { heard } else { Vec::new() };
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
@@ -269,6 +276,8 @@ struct Driver<'a> {
     theirs: Arc<Heads>,
     /// Whether `theirs` is the [goal](Report::goal) of later turns too.
     has_goal: bool,
+    /// Whether we store all that a replica does, but lack the assumptions by which that resolves there.
+    is_behind_gap: bool,
     /// The leader, unless it is exempt from budgets.
     payer: Option<Sender>,
     /// This moves into each job that inserts events, and is lost if that job fails.
@@ -305,6 +314,7 @@ impl<'a> Driver<'a> {
             sources,
             theirs,
             has_goal,
+            is_behind_gap: false,
             payer,
             insertion,
             pipeline,
@@ -319,7 +329,8 @@ impl<'a> Driver<'a> {
             Ok(Ending::UpToDate) => {
                 let claims =
                     self.theirs.caught_up || self.request.is_replica && self.theirs.is_whole;
-                Outcome::UpToDate { is_whole: claims && self.is_believed().await }
+                let has_present = !self.is_behind_gap || self.has_had_this_present().await;
+                Outcome::UpToDate { is_whole: claims && has_present && self.is_believed().await }
             }
             Ok(Ending::Later | Ending::FarEventsLeft) => Outcome::Ahead,
             Err(StepError::Room(error)) => {
@@ -378,13 +389,18 @@ impl<'a> Driver<'a> {
             return Ok(Ending::Later);
         }
         let ending = self.take_steps().await?;
-        if ending != Ending::UpToDate || !self.request.is_replica {
+        let may_be_at_gap = matches!(ending, Ending::Failed(_)) && self.theirs.has_assumed;
+        if !(self.request.is_replica && (ending == Ending::UpToDate || may_be_at_gap)) {
             return Ok(ending);
+        }
+        if self.is_across_gaps() && !self.fetch_stored(!may_be_at_gap).await? {
+            return Ok(Ending::Later);
         }
         self.fetch_waiting().await?;
         self.note_posted().await?;
         self.fetch_whole_copies().await?;
-        Ok(Ending::UpToDate)
+        self.is_behind_gap = may_be_at_gap && self.may_stay_behind_gap().await?;
+        Ok(if self.is_behind_gap { Ending::UpToDate } else { ending })
     }
 
     /// Fixes where the log of a replica that has to hand over ends for us. False if it has restarted.
@@ -456,7 +472,7 @@ impl<'a> Driver<'a> {
         let compare = move |room: &mut LiveRoom| {
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
-            // Servers that cross a gap keep different events of what lies behind it.
+            // Servers that cross a gap resolve different events behind it. `fetch_stored` takes a replica's.
             let is_comparable = is_comparable && room.assumptions().is_empty();
             Ok((
                 keep_lacking(room, heads),
@@ -643,14 +659,10 @@ impl<'a> Driver<'a> {
         let (mut has_more, mut after) =
             (theirs != 0 && room.run(Priority::Live, differs).await?, None);
         while has_more {
-            let mut ids;
+            let ids;
             (ids, after) = self.leader.page("waiting", self.theirs.log.length, after).await?;
             has_more = after.is_some();
-            let keep_unknown = move |room: &mut LiveRoom| {
-                ids.retain(|id| !room.keeps(id));
-                Ok(ids)
-            };
-            self.save(&room.run(Priority::Live, keep_unknown).await?).await?;
+            self.save(&self.not_kept(ids).await?).await?;
         }
         Ok(())
     }

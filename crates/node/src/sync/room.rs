@@ -1,6 +1,6 @@
 //! One room's sync: the handle that other parts use. `driver` carries out its decisions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -27,6 +27,8 @@ pub struct RoomSync {
     pub(super) gossip: Mutex<Option<Gossip>>,
     pub(super) matrix_holders: MatrixHolders,
     pub(super) askers: Askers,
+    /// Up to where we store every event of each replica's log, in a room with gaps.
+    pub(super) stored_cursors: Mutex<BTreeMap<ServerName, protocol::Cursor>>,
     pub(super) wake: Notify,
     /// Tells one listener that the machine has recorded a sync.
     pub(super) synced: Notify,
@@ -62,6 +64,7 @@ impl RoomSync {
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
             askers: Askers::default(),
+            stored_cursors: Mutex::default(),
             wake: Notify::new(),
             synced: Notify::new(),
             recovered: AtomicU64::new(recovered),

@@ -215,12 +215,15 @@ struct LogQuery {
     from: usize,
     to: usize,
     step: NonZeroUsize,
+    /// A replica wants the events that have no state too.
+    #[serde(default)]
+    stored: bool,
 }
 
 async fn serve_log(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
-    Query(LogQuery { from, to, step }): Query<LogQuery>,
+    Query(LogQuery { from, to, step, stored }): Query<LogQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let (room, step) = (syncing.held(&room_id, &request.origin)?, step.get());
@@ -240,7 +243,11 @@ async fn serve_log(
             .step_by(step)
             .take(MAX_LISTED_IDS)
             .map(Position::new);
-        if step == 1 { reader.list(positions) } else { reader.sample(positions) }
+        match step {
+            1 if stored => reader.list_stored(positions),
+            1 => reader.list(positions),
+            _ => reader.sample(positions),
+        }
     };
     Ok(pack_ids(read(&room, &request, priority, list).await?))
 }

@@ -59,6 +59,12 @@ pub struct Heads {
     /// For a replica, some of those that an operator has posted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub posted_waiting: Vec<EventId>,
+    /// For a replica, whether some of its log rests on an assumption.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_assumed: bool,
+    /// For a replica, whether it has made an assumption by itself, on the word of `assume.from`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_source: bool,
     /// A digest of the servers in the room that it knows to speak only Matrix.
     #[serde(default)]
     pub followers: u32,

@@ -52,6 +52,11 @@ impl PackedEvent {
 }
 
 impl<L: Log> Room<L> {
+    /// Whether an event's [stored copy](Self::stored_copy) may have more than readers get.
+    pub fn may_hide(&self, id: &EventId) -> bool {
+        self.dag.is_targeted(id)
+    }
+
     /// The events at these positions, in the same order. Each body is taken off `bytes_left`, and
     /// the list ends once that is used up. Events that are neighbours in the log are read together.
     pub fn packed_events(

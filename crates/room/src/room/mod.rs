@@ -248,8 +248,8 @@ impl<L: Log> Room<L> {
         Ok((entry, pdu))
     }
 
-    /// The same for an event that may be waiting.
-    fn stored_copy(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
+    /// A resolved or waiting event as the log has it, with content that is hidden from readers.
+    pub fn stored_copy(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
         match self.dag.history.find(id) {
             Some(event) => Ok(Some(self.read_stored(event)?.1)),
             None => self.dag.waiting.place(id).map(|place| self.read_waiting(place)).transpose(),

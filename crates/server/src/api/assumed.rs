@@ -216,6 +216,7 @@ pub(super) async fn make(
         _ => return Err(MatrixError::bad_json("give one of `from`, `state` and `event`")),
     };
     let listed = crate::assumed::assume(&server.matrix, &room, subject, claim).await?;
+    crate::assumed::copy_events(server.replicas(), &room).await?;
     super::copy_decision(&server, None).await?;
     Ok(Json(Assumption::new(&server, listed)))
 }

@@ -34,6 +34,11 @@ pub(crate) async fn list(room: &RoomHandle) -> Result<Vec<Listed>, JobError> {
     }
 }
 
+/// Applies them in a job that is under way. False if the history has to be rebuilt first.
+pub(crate) fn apply_now(room: &mut LiveRoom) -> Result<bool, JobError> {
+    Ok(with_kept(room, apply)?.is_some())
+}
+
 /// Applies them whenever the room has changed, until none is incomplete. Reading them also has those
 /// copied to the replicas that only the room's own file has.
 pub(crate) async fn keep_applying(room: RoomHandle) {

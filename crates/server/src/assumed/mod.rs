@@ -2,6 +2,7 @@
 //! whole picture.
 
 mod applying;
+mod copying;
 mod fetch;
 mod kept;
 
@@ -13,7 +14,8 @@ use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::Subject;
 use roomstate_store::copied;
 
-pub(crate) use self::applying::{Listed, keep_applying, list};
+pub(crate) use self::applying::{Listed, apply_now, keep_applying, list};
+pub(crate) use self::copying::copy_events;
 use self::fetch::Holder;
 pub(crate) use self::kept::forget;
 use self::kept::{Claim, with_kept};

@@ -340,7 +340,7 @@ impl LiveRoom {
     }
 
     /// The waiting events that did not come from a remote server.
-    pub(crate) fn entrusted_waiting(&self) -> impl Iterator<Item = EventId> {
+    pub fn entrusted_waiting(&self) -> impl Iterator<Item = EventId> {
         self.waiting().filter(|id| !self.door.is_charged(id))
     }
 }
