@@ -56,6 +56,7 @@ def on_default_settings(server):
     return server
 
 
+@must_hold
 def upgrade_keeps_the_replicas_of_the_old_variable():
     """Two replicas are named by ROOMSTATE_PEERS, and A is upgraded. It must refuse to start, or go on copying what it
     acknowledges. In the control the operator renames the variable."""

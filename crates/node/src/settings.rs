@@ -311,8 +311,9 @@ impl Settings {
         let mut tree = serde_json::to_value(from_file)?;
         for (variable, text) in environment {
             let Some(key) = variable.strip_prefix(ENVIRONMENT_PREFIX) else { continue };
-            // Other tools may share the prefix, so a name that is not a setting is passed over.
-            apply(&mut tree, &key.to_lowercase().replace("__", "."), &text)
+            let key = key.to_lowercase().replace("__", ".");
+            require_not_mistaken(&mut tree, &key)
+                .and_then(|()| apply(&mut tree, &key, &text))
                 .with_context(|| format!("cannot use {variable}"))?;
         }
         for (key, text) in overrides {
@@ -456,6 +457,22 @@ fn range_of(name: &str) -> RangeInclusive<u64> {
         _ => u32::MAX.into(),
     };
     u64::from(!MAY_BE_ZERO.contains(&name))..=most
+}
+
+/// Other tools may share the prefix, so a variable that names no setting is passed over. But one that
+/// was plainly meant for us is refused, or the server would run without what its operator relies on.
+fn require_not_mistaken(tree: &mut Value, key: &str) -> Result<()> {
+    ensure!(
+        !["peers", "peer", "replica"].contains(&key),
+        "the replicas are named by {ENVIRONMENT_PREFIX}REPLICAS"
+    );
+    let section = key.split(['.', '_']).next().unwrap_or_default();
+    let is_meant = key.contains('.') || entry(tree, &key.replacen('_', ".", 1)).is_some();
+    ensure!(
+        entry(tree, key).is_some() || !(is_meant && tree[section].is_object()),
+        "there is no setting called {key}. Two underscores stand between a section and its setting"
+    );
+    Ok(())
 }
 
 /// Changes one setting, if there is such a one, and checks at once, so that an error can name it.
@@ -627,6 +644,22 @@ mod tests {
         assert_eq!(it.api_token.as_deref(), Some("123"));
         assert_eq!(it.replicas, ["a:1", "b:2"]);
         assert!(Settings::load(None, [], pairs(&[("limits.typo", "1")])).is_err());
+    }
+
+    #[test]
+    fn a_retired_or_mistyped_variable_is_refused_and_that_of_another_tool_is_not() {
+        for (name, is_refused) in [
+            ("PEERS", true),
+            ("REPLICA", true),
+            ("LIMITS__REBUILD_WAIT_S", true),
+            ("WITNESSES_THRESHOLD", true),
+            ("WITNESSES__THRESHOLD", false),
+            ("LOG_FOLDER", false),
+            ("BIN", false),
+        ] {
+            let environment = [(format!("{ENVIRONMENT_PREFIX}{name}"), "1".into())];
+            assert_eq!(Settings::load(None, environment, []).is_err(), is_refused, "{name}");
+        }
     }
 
     #[test]
