@@ -165,6 +165,7 @@ def backup_of_a_replica_that_is_out_is_refused():
     require(not lacking, f"these get 200, and lack what was acknowledged before: {lacking}")
 
 
+@must_hold
 def backup_through_the_balancer_is_whole():
     """The guide's backup command, on the guide's two servers behind HAProxy. In the control only server 0 has messages."""
     front, rooms = balanced_pair()

@@ -115,7 +115,7 @@ impl Site {
         let mut haproxy = Process::start(command, &log)?;
         eventually("HAProxy listens", || match haproxy.has_ended() {
             true => Ok(Err(anyhow::anyhow!("HAProxy has exited: {}", fs::read_to_string(&log)?))),
-            false => get(&format!("{url}/ready")).map(Ok),
+            false => get(&format!("{url}/health")).map(Ok),
         })??;
         Ok(Self { servers, url, _haproxy: haproxy })
     }
