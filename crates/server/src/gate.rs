@@ -141,7 +141,7 @@ fn restored_member(server: &Server, room_id: Option<&RoomId>) -> Option<Member> 
 
 /// A room that cannot be read has a refusal of its own.
 fn is_gated(server: &Server, room: &RoomHandle) -> bool {
-    !room.is_closed() && room.summary().standing.is_gated(server.rooms.context(), room.room_id())
+    !room.is_removed() && room.summary().standing.is_gated(server.rooms.context(), room.room_id())
 }
 
 fn may_have_lost(server: &Server, room_id: Option<&RoomId>, is_about_join: bool) -> bool {

@@ -148,7 +148,7 @@ impl Generations {
         let is_new = get(REPLICAS_TABLE, name.clone()).await?.is_none();
         // Being unnoted is not enough: so is an intact replica while an earlier loss is not accepted.
         if is_new && !self.context.losses.may_lack_anything() {
-            for room in rooms.all().into_iter().filter(|it| !it.is_closed()) {
+            for room in rooms.all().into_iter().filter(|it| !it.is_removed()) {
                 let name = name.clone();
                 room.run_admitted(Priority::Live, move |room| note_if_copy_of(room, &name)).await?;
             }

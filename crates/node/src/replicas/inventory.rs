@@ -291,7 +291,7 @@ impl Driver {
         // A room that is still being joined has acknowledged nothing, but may have held copies.
         let has_recovered = |room: &RoomHandle| {
             self.replicas.0.syncing.room(room).has_recovered(loss.serial)
-                || room.is_closed()
+                || room.is_removed()
                 || room.is_joining() && self.replicas.all().is_empty()
         };
         has_asked_everybody && rooms.iter().all(has_recovered)
@@ -520,4 +520,31 @@ async fn serve_rooms(
         }
     }
     Ok(Json(page))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+    use crate::rooms::test_room::{ADMIN, draft};
+    use crate::rooms::{Context, Rooms};
+
+    #[tokio::test]
+    async fn a_stop_makes_no_loss_good() {
+        let folder = tempfile::tempdir().unwrap();
+        let (name, data) = ("a.example".into(), folder.path().join("data"));
+        let (context, client) =
+            Context::open(Settings { name, data, ..Settings::default() }, None).unwrap();
+        let create = draft(ADMIN, "m.room.create", Some(""), r#"{"room_version":"12"}"#);
+        let create = create.build(RoomVersion::V12).unwrap().sign(client.signing_key());
+        context.losses.record(None, Cause::Restored, String::new()).unwrap();
+        let rooms = Rooms::find(context.clone(), |_| false).unwrap();
+        rooms.add(create, Standing::Behind).unwrap();
+        let replicas = Replicas::new(rooms, client, context.keys.keyring().clone());
+        replicas.0.memberships.get_or_init(|| 0);
+
+        context.stop.request();
+        Driver::new(replicas).end_losses().await;
+        assert_eq!(context.losses.outstanding().len(), 1);
+    }
 }

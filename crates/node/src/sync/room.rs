@@ -153,7 +153,7 @@ impl RoomSync {
 
     /// The replicas that have yet to hand over this room.
     pub(crate) fn awaited(&self) -> Vec<ServerName> {
-        match self.has_begun.load(Ordering::Acquire) || self.room.is_closed() {
+        match self.has_begun.load(Ordering::Acquire) || self.room.is_removed() {
             true => self.machine.lock().awaited().collect(),
             false => self.replicas.clone(),
         }

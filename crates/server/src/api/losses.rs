@@ -71,7 +71,7 @@ pub(super) async fn accept_losses(
             continue;
         } else if room.summary().standing.is_caught_up() {
             room.run_admitted(Priority::Live, LiveRoom::dismiss_doubts).await?;
-        } else if !is_for_all && !room.is_whole() && !room.is_closed() {
+        } else if !is_for_all && !room.is_whole() && !room.is_removed() {
             room.mark_whole().await?;
         }
     }
