@@ -451,6 +451,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a wrong clock, an old deletion removed a room that had been imported or restored since](bugs/a-wrong-clock-let-an-old-deletion-win.md).
 - [An assumption was confirmed without copies of its events](bugs/an-assumption-was-confirmed-without-its-events.md).
 - [A confirmed deletion on a restored server was undone by an earlier undeletion](bugs/an-earlier-undeletion-undid-a-confirmed-deletion.md).
+- [An empty folder at a new path passed for a first start, if the old folder was still there](bugs/an-empty-folder-beside-the-old-one-passed-for-a-first-start.md).
+- [One import into an emptied folder hid the loss of the whole disk](bugs/an-import-hid-the-loss-of-a-whole-disk.md).
 - [An upgraded server ignored `ROOMSTATE_PEERS`, and ran without replicas](bugs/an-upgrade-ignored-the-replicas-of-the-old-variable.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).

@@ -34,6 +34,7 @@ from lib.scenarios import (
 )
 
 
+@must_hold
 def empty_folder_at_a_new_path_is_a_loss():
     """`data` names another, empty folder (a new disk, or the default `data` from another working directory), while the old one is
     still there. The key has been used, so the server must not deny its rooms. In the control the old folder is gone."""
@@ -53,6 +54,7 @@ def empty_folder_at_a_new_path_is_a_loss():
     require(not any(wrong.values()), ", ".join(what for what in wrong if wrong[what]))
 
 
+@must_hold
 def import_into_an_emptied_folder_keeps_the_loss():
     """The disk is lost, and the operator imports an old export of one room before the first start. The notes of the folder's age
     survive. The other resident is down. In the control the server is started and stopped before the import."""

@@ -140,6 +140,7 @@ pub async fn serve(
 
 /// Sets the server to work without any socket. [`serve`] does this by itself.
 pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Routers> {
+    server.records().transact(roomstate_store::note_listening)?;
     if server.replicas().all().is_empty() {
         server.mark_rooms(false)?;
     }

@@ -24,8 +24,8 @@ use std::{fs, io};
 use roomstate_event::{RoomId, ServerName};
 use sha2::{Digest, Sha256};
 
-use crate::checksum;
 use crate::files::{self, remove_if_there};
+use crate::{checksum, lock};
 
 /// Among a folder's notes: its server's name, and its path.
 const OWNER_NOTE: &str = "owner";
@@ -94,8 +94,8 @@ impl Folder {
         }
     }
 
-    /// Whether the notes beside ours are those of another folder of this server, which is still there.
-    pub(crate) fn has_twin(&self) -> bool {
+    /// Whether the notes beside ours are those of another folder of this name, on which a server is running.
+    pub(crate) fn has_running_twin(&self) -> bool {
         let owner_of = |notes: &Path| {
             let note = fs::read_to_string(notes.join(OWNER_NOTE)).ok()?;
             note.split_once('\n').map(|(name, path)| (name.to_owned(), PathBuf::from(path)))
@@ -107,7 +107,7 @@ impl Folder {
         let beside = notes.parent().and_then(|place| fs::read_dir(place).ok());
         let mut owners =
             beside.into_iter().flatten().flatten().filter_map(|it| owner_of(&it.path()));
-        owners.any(|(name, path)| name == own.0 && path != own.1 && path.join("server.db").exists())
+        owners.any(|(name, path)| name == own.0 && path != own.1 && lock::is_locked(&path))
     }
 
     /// The name that this folder's notes have in their place.

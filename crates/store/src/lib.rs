@@ -7,6 +7,7 @@
 //! A [`FileLog`] is a log that lasts only as long as the process, for the command line. [`import`]
 //! reads a file of events into a room.
 
+mod age;
 mod checksum;
 mod commit_count;
 pub mod copied;
@@ -43,6 +44,7 @@ pub use file_log::FileLog;
 pub use file_stamp::FileStamp;
 pub use files::{private_file, remove_if_there, sync_folder_of};
 pub use folder::Folder;
+pub use format::note_listening;
 pub use frozen::Frozen;
 pub use losses::{Cause, Loss, Losses};
 pub use marks::HandBack;

@@ -24,6 +24,13 @@ impl Lock {
     }
 }
 
+/// Whether some process is using a folder just now.
+pub(crate) fn is_locked(folder: &Path) -> bool {
+    File::open(folder)
+        .map(Lock)
+        .is_ok_and(|it| matches!(it.0.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
 impl Drop for Lock {
     /// Closing is not enough while a child process that is being started shares the descriptor.
     fn drop(&mut self) {

@@ -217,10 +217,7 @@ impl Losses {
             if read::<Vec<Loss>>(records, LIST)?.iter().any(covers) {
                 return Ok(());
             }
-            record_in(records, Some(room_id), cause, detail)?;
-            let mut list: Vec<Loss> = read(records, LIST)?;
-            list.last_mut().into_iter().for_each(|it| it.recovered = true);
-            write(records, LIST, &list)
+            record_recovered_in(records, Some(room_id), cause, detail)
         })
     }
 
@@ -337,6 +334,19 @@ pub(crate) fn record_in(
         is_taken_over: false,
     });
     write(records, LAST_SERIAL, &serial)?;
+    write(records, LIST, &list)
+}
+
+/// The same for a loss that nothing has to wait for.
+pub(crate) fn record_recovered_in(
+    records: &mut Database,
+    room_id: Option<&RoomId>,
+    cause: Cause,
+    detail: String,
+) -> io::Result<()> {
+    record_in(records, room_id, cause, detail)?;
+    let mut list: Vec<Loss> = read(records, LIST)?;
+    list.last_mut().into_iter().for_each(|it| it.recovered = true);
     write(records, LIST, &list)
 }
 

@@ -7,7 +7,7 @@ use crate::commit_count::{self, CommitCount};
 use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
 use crate::lock::Lock;
-use crate::losses::{RECORDS_SET_ASIDE, has_lost_everywhere, record_in};
+use crate::losses::{RECORDS_SET_ASIDE, record_in};
 use crate::repair::{cause_of, open_undamaged, repair};
 use crate::room_files::{forget_open_deletions, prepare_marks};
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
@@ -83,11 +83,8 @@ impl Store {
             )?;
         }
         match server_name {
-            Some(_) => check_age(&folder, &mut database, &count)?,
+            Some(_) => crate::age::check(&folder, &mut database, &count, has_run_before)?,
             None => format::keep_age(&mut database)?,
-        }
-        if has_run_before && format == Format::Unstamped {
-            check_first_start(&folder, &mut database)?;
         }
         format::stamp(&mut database, server_name)?;
         crate::copied::reconcile(&mut database)?;
@@ -106,34 +103,6 @@ impl Store {
         let room_files = RoomFiles::open(folder.clone(), records.clone(), losses.clone())?;
         Ok(Self { folder, records, losses, room_files })
     }
-}
-
-/// Records a loss if the folder is older than its note, unless that is known already. Rooms in a
-/// folder on which no server has run were put there on purpose, and are no loss.
-fn check_age(folder: &Folder, database: &mut Database, count: &CommitCount) -> io::Result<()> {
-    let is_imported = !format::names_a_server(database)? && !folder.room_files("db")?.is_empty();
-    let is_old = count.is_older_than_noted(format::take_age(database)?);
-    if is_old && !is_imported && !has_lost_everywhere(database)? {
-        let detail = "the data folder is empty or old: the note of its age has seen a later one";
-        record_in(database, None, Cause::OldDisk, detail.into())?;
-    }
-    if is_old || is_imported {
-        database.commit_after(count.noted())?;
-        let _ = folder.remove_age_notes_of_rooms().inspect_err(commit_count::warn);
-    }
-    Ok(())
-}
-
-/// Records a loss if a server that has run before finds an empty folder, unless that is known already.
-/// Servers behind a load balancer share a key, so one whose other folder is still there has lost nothing.
-fn check_first_start(folder: &Folder, database: &mut Database) -> io::Result<()> {
-    if folder.room_files("db")?.is_empty() && !has_lost_everywhere(database)? && !folder.has_twin()
-    {
-        let detail = "the data folder is empty, but its signing key seems to have been used before. \
-                      If this is the server's first start, run `roomstate accept-loss`";
-        record_in(database, None, Cause::OldDisk, detail.into())?;
-    }
-    Ok(())
 }
 
 /// Whether nothing shows that the folder has been opened before. Rooms' databases do not show it,

@@ -1,0 +1,123 @@
+//! Whether a data folder is the one that its server last had. Any sign of another life is a loss.
+
+use std::io;
+
+use crate::commit_count::{self, CommitCount};
+use crate::losses::{has_lost_everywhere, record_in, record_recovered_in};
+use crate::{Cause, Database, Folder, RoomFiles, format};
+
+/// What a server finds at its start.
+#[derive(Clone, Copy, Debug, Default)]
+struct Signs {
+    /// No server has ever listened on this folder.
+    is_new: bool,
+    has_rooms: bool,
+    /// The notes of this path have seen a later folder.
+    is_older_than_noted: bool,
+    is_key_used: bool,
+    /// A server of the same name is running on another folder, as behind a load balancer.
+    has_running_twin: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Age {
+    Current,
+    /// Rooms were imported at a path that had no folder, which is how a server moves.
+    Moved,
+    /// It is the first start of a twin, if the server comes to listen beside the other.
+    Twin,
+    /// It is empty or old, by the notes.
+    Old,
+    /// Rooms were imported in the place of a folder that is lost.
+    Replaced,
+    /// It is empty, and only the key tells of an earlier one.
+    Emptied,
+}
+
+impl Signs {
+    fn age(self) -> Age {
+        match self {
+            Self { is_older_than_noted: true, is_new: true, has_rooms: true, .. } => Age::Replaced,
+            Self { is_older_than_noted: true, .. } => Age::Old,
+            Self { is_new: true, has_rooms: true, .. } => Age::Moved,
+            Self { is_new: true, is_key_used: true, has_running_twin: true, .. } => Age::Twin,
+            Self { is_new: true, is_key_used: true, .. } => Age::Emptied,
+            _ => Age::Current,
+        }
+    }
+}
+
+/// Records the loss that a starting server's folder shows, unless one is known already.
+pub(crate) fn check(
+    folder: &Folder,
+    records: &mut Database,
+    count: &CommitCount,
+    is_key_used: bool,
+) -> io::Result<()> {
+    let signs = Signs {
+        is_new: !format::names_a_server(records)? || format::is_untried_twin(records)?,
+        has_rooms: !folder.room_files("db")?.is_empty(),
+        is_older_than_noted: count.is_older_than_noted(format::take_age(records)?),
+        is_key_used,
+        has_running_twin: false,
+    };
+    let has_running_twin = signs.age() == Age::Emptied && folder.has_running_twin();
+    let age = Signs { has_running_twin, ..signs }.age();
+    format::set_untried_twin(records, age == Age::Twin)?;
+    if !has_lost_everywhere(records)? {
+        record_loss(folder, records, age)?;
+    }
+    if matches!(age, Age::Old | Age::Replaced | Age::Moved) {
+        records.commit_after(count.noted())?;
+        let _ = folder.remove_age_notes_of_rooms().inspect_err(commit_count::warn);
+    }
+    Ok(())
+}
+
+fn record_loss(folder: &Folder, records: &mut Database, age: Age) -> io::Result<()> {
+    let by_notes = "the data folder is empty or old: the note of its age has seen a later one";
+    let by_key = "the data folder is empty, but its signing key seems to have been used before. \
+                  If this is the server's first start, run `roomstate accept-loss`";
+    match age {
+        Age::Current | Age::Moved | Age::Twin => Ok(()),
+        Age::Old => record_in(records, None, Cause::OldDisk, by_notes.into()),
+        Age::Emptied => record_in(records, None, Cause::OldDisk, by_key.into()),
+        // The operator has brought these rooms on purpose, so only those wait that others have more of.
+        Age::Replaced => {
+            record_recovered_in(records, None, Cause::OldDisk, by_notes.into())?;
+            let mut rooms = RoomFiles::listed_in(records)?;
+            rooms.retain(|room_id| folder.residents_note(room_id).is_some());
+            let detail = "the room was imported in the place of a lost folder, and may be old";
+            rooms
+                .iter()
+                .try_for_each(|it| record_in(records, Some(it), Cause::OldDisk, detail.into()))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_move_and_a_running_twin_excuse_a_sign_of_another_life() {
+        for (letters, age) in [
+            ("n", Age::Current),
+            ("rk", Age::Current),
+            ("kt", Age::Current),
+            ("nk", Age::Emptied),
+            ("nkt", Age::Twin),
+            ("nrk", Age::Moved),
+            ("no", Age::Old),
+            ("nokt", Age::Old),
+            ("rok", Age::Old),
+            ("nrok", Age::Replaced),
+        ] {
+            let [is_new, has_rooms, is_older_than_noted, is_key_used, has_running_twin] =
+                ['n', 'r', 'o', 'k', 't'].map(|it| letters.contains(it));
+            let signs =
+                Signs { is_new, has_rooms, is_older_than_noted, is_key_used, has_running_twin };
+            assert_eq!(signs.age(), age, "{signs:?}");
+        }
+    }
+}
