@@ -223,6 +223,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The retry of a message that had crossed a kick got 503 for good](bugs/a-retry-beside-a-kick-got-503-for-good.md).
 - [Behind the supplied HAProxy settings, the guide's backup got 200 with half of the rooms](bugs/a-backup-through-the-balancer-had-half-of-the-rooms.md).
 - [A clean stop could end a known loss, and the server then denied its own ban](bugs/a-clean-stop-ended-a-known-loss.md).
+- [The guide's steps for deleting a room destroyed acknowledged events that had not left yet](bugs/a-deletion-destroyed-undelivered-events.md).
 - [On a server with over 4,096 rooms, a replica that had been away deleted a live room](bugs/a-forgotten-undeletion-cost-a-live-room.md).
 - [A refill destroyed the content that an assumed redaction only hid](bugs/a-refill-destroyed-hidden-content.md).
 - [A refilled replica was ready without the acknowledged events between two gaps](bugs/a-refill-lost-the-events-between-two-gaps.md).

@@ -127,6 +127,7 @@ def join_after_a_restart_is_made():
         require(within(20, lambda: membership() == "join"), f"the join gets 200 `{join.json['stage']}`, and Synapse has the user as {membership()}")  # noqa: B023
 
 
+@must_hold
 def deletion_drops_no_acknowledged_leave():
     """The guide's steps for deleting a room: the user leaves, and the operator deletes it. The last time, the room's other server
     is being restarted. In the control the operator waits until that server has the leave."""

@@ -231,3 +231,24 @@ fn a_deleted_room_is_not_denied_before_the_replicas_are_heard() {
     replica.start();
     assert_gone(&node, &room_id, &[]);
 }
+
+#[test]
+fn a_deletion_counts_the_events_that_it_would_destroy_and_can_be_forced() {
+    let (mut host, node) = (Node::new().started(), Node::new().started());
+    let room_id = create(&host, "public");
+    join(&node, &room_id, &host);
+    let last = crate::replicating::say(&host, &room_id).json["event_id"].take();
+    let path = room_path(&room_id, &format!("state/{}", last.as_str().unwrap()));
+    eventually(|| node.get(&path).status == 200);
+    host.kill();
+    for _ in 0..2 {
+        eventually(|| crate::replicating::say(&node, &room_id).status == 200);
+    }
+
+    let refused =
+        node.try_request("DELETE", &format!("/_roomstate/v1/rooms/{room_id}"), &[], "").unwrap();
+    assert_eq!((refused.status, &refused.json["undelivered"]), (409, &json!(2)));
+    assert_eq!(held_rooms(&node), [json!(room_id)]);
+    assert_eq!(delete_room(&node, &[&room_id, "--force"]), Some(0));
+    assert_gone(&node, &room_id, &[]);
+}

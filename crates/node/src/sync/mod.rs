@@ -26,6 +26,7 @@ mod room;
 mod routes;
 mod runs;
 mod sources;
+mod undelivered;
 mod whole_copies;
 
 use std::collections::HashMap;

@@ -129,7 +129,7 @@ fn may_be_news(room: &LiveRoom, removal: Position, server: &str) -> bool {
 }
 
 /// The last events before `end` that `known` does not lead to, the newest first.
-fn beyond(room: &LiveRoom, end: Position, known: &[EventId]) -> Vec<Position> {
+pub(super) fn beyond(room: &LiveRoom, end: Position, known: &[EventId]) -> Vec<Position> {
     let mut known = HashSet::<_>::from_iter(known.iter().filter_map(|id| room.position(id)));
     let is_beyond = |position: &Position| {
         let is_known = known.remove(position);

@@ -142,6 +142,7 @@ async fn compare_and_pull(
             return Report::new(request, after_refusal(leader, sync, request, error).await);
         }
     };
+    sync.note_shown(&request.name, &theirs.heads);
     let round_trip = Some(now().since(began.time));
     if let Some(residents) = theirs.residents.clone().filter(|_| is_replica) {
         sync.tell(Input::ResidentsOf(request.name.clone(), residents));

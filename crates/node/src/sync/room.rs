@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_event::{RoomId, ServerName};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{Gossip, HostPort, now};
 use roomstate_protocol::sync::{self as protocol, Contacts, Input};
 use roomstate_protocol::{Random, Timers};
@@ -29,6 +29,8 @@ pub struct RoomSync {
     pub(super) askers: Askers,
     /// Up to where we store every event of each replica's log, in a room with gaps.
     pub(super) stored_cursors: Mutex<BTreeMap<ServerName, protocol::Cursor>>,
+    /// The forward extremities that some remote servers have last named.
+    pub(super) shown_heads: Mutex<BTreeMap<ServerName, Vec<EventId>>>,
     pub(super) wake: Notify,
     /// Tells one listener that the machine has recorded a sync.
     pub(super) synced: Notify,
@@ -65,6 +67,7 @@ impl RoomSync {
             matrix_holders: MatrixHolders::default(),
             askers: Askers::default(),
             stored_cursors: Mutex::default(),
+            shown_heads: Mutex::default(),
             wake: Notify::new(),
             synced: Notify::new(),
             recovered: AtomicU64::new(recovered),
@@ -167,6 +170,14 @@ impl RoomSync {
     /// Whether the room has got back what a known loss may have cost it.
     pub(crate) fn has_recovered(&self, serial: u64) -> bool {
         self.recovered.load(Ordering::Acquire) >= serial
+    }
+
+    pub(super) fn note_shown(&self, name: &ServerName, heads: &[EventId]) {
+        let mut shown = self.shown_heads.lock();
+        if !self.replicas.contains(name) && (shown.len() < MAX_HOLDERS || shown.contains_key(name))
+        {
+            shown.insert(name.clone(), heads.into());
+        }
     }
 
     pub(super) fn tell(&self, input: Input) {

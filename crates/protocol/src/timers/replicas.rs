@@ -28,6 +28,8 @@ timers! {
     /// A client's request that needs the present waits this long for a room that is catching up,
     /// before it is refused. Catching up often ends sooner, and no client can ask in a tight loop.
     catching_up_patience: Duration = millis(250),
+    /// A deletion waits this long for the room's last events to reach the other servers, and is then refused.
+    deletion_patience: Duration = secs(10),
     /// A server that waits for its replicas repeats an unanswered request after this long, and asks
     /// again this soon after one has failed.
     insisting: Duration = millis(750),

@@ -3,14 +3,28 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
-use roomstate_node::errors;
+use roomstate_matrix::owed_to_followers;
+use roomstate_node::{Priority, RoomHandle, errors};
+use roomstate_protocol::Timers;
+use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
 
 use super::Error;
 use crate::Server;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Deletion {
+    /// Deletes the room although some of its events have yet to reach other servers.
+    #[serde(default)]
+    force: bool,
+}
 
 /// Delete a room
 ///
@@ -22,19 +36,28 @@ use crate::Server;
     delete,
     path = "/_roomstate/v1/rooms/{room_id}",
     operation_id = "delete_room",
-    params(("room_id" = String, Path)),
+    params(("room_id" = String, Path), Deletion),
     responses(
         (status = 200, description = "The room is deleted, or was already", body = Object),
+        (status = 409, description = "So many events as `undelivered` says may be owed to other servers", body = Error),
         (status = 404, description = "This server has nothing of that room", body = Error)
     )
 )]
 pub(super) async fn delete_room(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
+    Query(Deletion { force }): Query<Deletion>,
 ) -> Result<Json<Value>, MatrixError> {
+    // A deletion ends only the marks that it has seen.
+    server.replicas().require_heard().await?;
+    if let Some(room) = server.rooms.get(&room_id).filter(|_| !force)
+        && let Err(refusal) = require_delivered(&server, &room).await
+        // Nothing can be sent from a room that cannot be read.
+        && !room.is_removed()
+    {
+        return Err(refusal);
+    }
     errors::detached(async move {
-        // A deletion ends only the marks that it has seen.
-        server.replicas().require_heard().await?;
         let has_something = server.joins.is_stored(&room_id).await?
             || server.rooms.require_not_deleted(&room_id).is_err()
             || server.losses().unreadable(&room_id).is_some()
@@ -47,6 +70,28 @@ pub(super) async fn delete_room(
         Ok(Json(json!({})))
     })
     .await
+}
+
+/// Waits a little for the events that are owed to other servers, and else refuses with their number.
+async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), MatrixError> {
+    let (began, timers) = (Instant::now(), Timers::DEFAULT.replicas);
+    loop {
+        let to_residents = server.sync.undelivered(room).await?;
+        let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
+        owed.extend(to_residents);
+        if owed.is_empty() {
+            return Ok(());
+        } else if began.elapsed() >= timers.deletion_patience {
+            let message = format!(
+                "other servers have yet to show that they have {} of this room's events, which a deletion \
+                 would destroy. Try again once they are in reach, or force it (`--force`, `?force=true`)",
+                owed.len()
+            );
+            let refusal = MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", message);
+            return Err(refusal.with("undelivered", owed.len()));
+        }
+        sleep(timers.catching_up_patience).await;
+    }
 }
 
 /// Stop refusing a deleted room

@@ -1,0 +1,77 @@
+//! Finding out which of this server's events no other resident has yet.
+
+use std::collections::{BTreeSet, HashSet};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::{EventId, Pdu, ServerName, server_of};
+use roomstate_federation::ClientError;
+
+use super::client::Remote;
+use super::offer::beyond;
+use super::{Syncing, TIMERS};
+use crate::errors::MAY_HAVE_LOST;
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+/// The residents are asked for so many of the newest events. One that they have stands for its ancestors.
+const ASKED_AT_ONCE: usize = 32;
+
+impl Syncing {
+    /// The accepted events of our users that none of a room's known residents has shown to have. One
+    /// is enough, since residents pass events on. Replicas do not count, and without residents none is owed.
+    pub async fn undelivered(&self, room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
+        let list = |room: &mut LiveRoom| Ok(room.known_residents()?.names.clone());
+        let names = room.run_admitted(Priority::Live, list).await?;
+        let sync = self.room(room);
+        let mut shown = Vec::from_iter(sync.shown_heads.lock().values().flatten().copied());
+        let mut unshown = own_events_beyond(room, &names, &shown).await?;
+        if unshown.is_empty() {
+            return Ok(unshown);
+        }
+        sync.tell_partners();
+        let asked = &Vec::from_iter(unshown.iter().take(ASKED_AT_ONCE).copied());
+        let mut answers = FuturesUnordered::new();
+        for name in &names {
+            let remote = Remote { syncing: self, room, name };
+            answers.push(async move { remote.packed(asked, TIMERS.sync.sync_request).await });
+        }
+        let mut holders = names.len();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(events) => shown.extend(events.iter().map(Pdu::id)),
+                Err(error) => holders -= usize::from(has_deleted_room(&error)),
+            }
+            unshown = own_events_beyond(room, &names, &shown).await?;
+            if unshown.is_empty() {
+                break;
+            }
+        }
+        Ok(if holders == 0 { Vec::new() } else { unshown })
+    }
+}
+
+fn has_deleted_room(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(it) if it.errcode == "M_NOT_FOUND" && !it.has(MAY_HAVE_LOST))
+}
+
+/// Our events, the newest first, to which neither the `shown` ones lead nor any that the `residents` have made.
+async fn own_events_beyond(
+    room: &RoomHandle,
+    residents: &BTreeSet<ServerName>,
+    shown: &[EventId],
+) -> Result<Vec<EventId>, JobError> {
+    let residents = HashSet::<_>::from_iter(residents.iter().map(ServerName::to_string));
+    let mut shown = shown.to_vec();
+    let list = move |room: &mut LiveRoom| {
+        let room = &*room;
+        let made_by = |known: &[EventId], is_wanted: &dyn Fn(&str) -> bool| {
+            let mut events = beyond(room, room.end(), known);
+            events.retain(|&it| room.verdict_at(it).is_ok() && !room.is_outlier_at(it));
+            events.retain(|&it| server_of(room.sender_at(it)).is_some_and(is_wanted));
+            Vec::from_iter(events.into_iter().map(|it| room.id_at(it)))
+        };
+        shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
+        Ok(made_by(&shown, &|origin| room.context.settings.name == *origin))
+    };
+    room.run_admitted(Priority::Live, list).await
+}
