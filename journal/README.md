@@ -228,6 +228,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A refill destroyed the content that an assumed redaction only hid](bugs/a-refill-destroyed-hidden-content.md).
 - [A refilled replica was ready without the acknowledged events between two gaps](bugs/a-refill-lost-the-events-between-two-gaps.md).
 - [After an assumption by hand on one replica, the others never became ready after a restart](bugs/a-replica-never-became-ready-beside-an-assumption.md).
+- [A replica that had deleted a room vouched for a restored server's old copy of it](bugs/a-replica-without-the-room-vouched-for-an-old-copy.md).
+- [A restored replica told an intact one that it had lost its disk, and both waited for the operator](bugs/a-restored-replica-told-an-intact-one-of-a-loss.md).
 - [A replica that was put back on the list deleted a restored room, with its newer events](bugs/a-returning-replica-deleted-a-restored-room.md).
 - [A member showed events twice after its `server.db` was deleted](bugs/a-salvaged-timeline-showed-events-twice.md).
 - [An answer that was being read slowly was cut off as idle](bugs/a-slow-reader-was-taken-for-idle.md).
@@ -689,6 +691,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A long chain of rejected ancestors split a room for ten minutes and more](bugs/rejected-ancestors-split-a-room.md).
 - [Gossip that was costly to read used up the budget for all of a neighbour's events](bugs/relayed-gossip-used-up-an-honest-relay-s-budget.md).
 - [Replicas of one operator disagreed for good about an acknowledged redaction](bugs/replicas-disagreed-about-a-redaction.md).
+- [If replicas were restored one after the other, logged-out tokens worked again](bugs/replicas-restored-in-turn-revived-tokens.md).
 - [Whether a replica knew a lost disk was misjudged, both ways](bugs/replicas-were-misjudged-after-a-loss.md).
 - [Two restored replicas vouched for each other](bugs/restored-replicas-vouched-for-each-other.md).
 - [A member's rooms could wait for a feed for good](bugs/rooms-waited-for-a-feed-for-good.md).

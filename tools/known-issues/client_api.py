@@ -481,6 +481,7 @@ def first_syncs_are_limited_whatever_their_token():
     require(whole <= allowed, f"{whole} syncs give whole states, where the limit allows {allowed}")
 
 
+@must_hold
 def replicas_that_are_restored_in_turn_revive_no_token():
     """Both replicas are put back, and started one after the other. Each loss is accepted. In the control they start together."""
     with set_up():

@@ -90,6 +90,7 @@ def replica_restarts_beside_an_assumption():
     b.require_ready(60)
 
 
+@must_hold
 def intact_replica_refills_a_restored_one():
     """A's machine was replaced, and that is over. Later B is restored from a backup from before that, and A is restarted
     meanwhile. A's disk is intact, so both must become ready, and A has no loss. In the control A's machine stays."""
@@ -117,6 +118,7 @@ def intact_replica_refills_a_restored_one():
     require_alike(pair, room, event)
 
 
+@must_hold
 def replica_that_deleted_a_room_does_not_vouch_for_it():
     """A bans a user after its backup. B deletes its copy of the room, and A is restored while the resident O, which has the
     ban, is down. A must wait, or show the ban. In the control B keeps the room."""

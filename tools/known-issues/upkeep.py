@@ -188,6 +188,7 @@ def deleted_room_invites_nobody():
     require(CONTROL and join.status == 200, f"an invite to the deleted room is signed, stored and shown, and accepting it gets {join}")
 
 
+@must_hold
 def replicas_restored_in_turn_revive_no_token():
     """Both replicas are restored, one after the other, and the loss is accepted on each. A token that was logged out after the
     backup must not work again, and nobody may register a lost name. In the control both run before the first `accept-loss`."""

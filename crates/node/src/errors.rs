@@ -212,7 +212,7 @@ impl From<RoomError> for JobError {
 }
 
 /// Runs work that would hold up the network's threads. Handlers use [`blocking`].
-pub(crate) async fn blocking_job<T: Send + 'static>(
+pub async fn blocking_job<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, JobError> + Send + 'static,
 ) -> Result<T, JobError> {
     crate::blocking::spawn(work).await.map_err(JobError::internal)?

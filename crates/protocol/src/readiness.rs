@@ -69,6 +69,8 @@ pub struct Evidence<'a> {
     pub earlier_replicas: &'a [Option<Outcome>],
     /// Whether some replica does not know what the lost disk had, because it is new or has a loss too.
     pub are_replicas_unaware: bool,
+    /// Why even replicas that knew the lost disk may not make up for it.
+    pub doubts: Doubts,
     /// What the room's known residents have said, if it may have lost something and has had any.
     pub residents: Option<ResidentOutcomes<'a>>,
     /// The outcome with each remote server that may hold the room.
@@ -79,6 +81,26 @@ pub struct Evidence<'a> {
     pub has_more_remotes: bool,
     /// The time since the need arose.
     pub waited: Duration,
+}
+
+/// Why a room's known residents may have what neither our disk nor any replica has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Doubts {
+    /// Our copy looks whole, and may be old. A replica that lacks the room says nothing about that.
+    pub is_old_copy: bool,
+    /// Events are acknowledged without any copy.
+    pub is_uncopied: bool,
+}
+
+/// What a replica's word is worth, once it has handed back all that it has of our records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receipt {
+    /// It knew the lost disk, and has lost nothing since that was not made good.
+    Intact,
+    /// It has had a loss of its own since it last heard that disk, which is open or was given up.
+    AfterOwnLoss,
+    /// It has never known that disk.
+    Later,
 }
 
 /// The outcomes with the servers that are known as a room's [residents](crate::residents).
@@ -108,12 +130,21 @@ pub fn is_caught_up(evidence: &Evidence, timers: &Timers) -> bool {
         (Need::Loss, _) => {
             evidence.has_heard_all_replicas()
                 && (!evidence.needs_residents() || evidence.has_heard_all_residents(timers))
+                && (!evidence.hears_residents_too()
+                    || evidence.known_residents().iter().copied().all(has_answered))
         }
         // Rule 5.
         (Need::AcceptedLoss, false) => {
             !replicas.iter().any(|it| matches!(it, None | Some(Outcome::Ahead)))
         }
     }
+}
+
+/// Whether all of our records are back: the list of rooms, the accounts and the rest. Each was on our
+/// disk and `copies` others, so no more disks than that may have lost anything, ours among them.
+pub fn are_records_back(receipts: &[Receipt], copies: usize) -> bool {
+    let others_lost = receipts.iter().filter(|it| **it == Receipt::AfterOwnLoss).count();
+    receipts.contains(&Receipt::Intact) && others_lost < copies
 }
 
 /// Whether a replica has given us all that it has. One that refuses us has not.
@@ -146,10 +177,23 @@ impl Evidence<'_> {
     pub fn needs_residents(&self) -> bool {
         !self.earlier_replicas.contains(&WHOLE)
             && match self.need {
-                Need::Loss => self.replicas.is_empty() || self.are_replicas_unaware,
+                Need::Loss => {
+                    self.replicas.is_empty()
+                        || self.are_replicas_unaware
+                        || self.doubts.is_old_copy && !self.known_residents().is_empty()
+                }
                 Need::History => self.residents.is_some(),
                 Need::Restart | Need::AcceptedLoss => false,
             }
+    }
+
+    /// Whether the known residents must answer, whatever the replicas have.
+    pub fn hears_residents_too(&self) -> bool {
+        self.need == Need::Loss && self.doubts.is_uncopied && !self.known_residents().is_empty()
+    }
+
+    fn known_residents(&self) -> &[Option<Outcome>] {
+        self.residents.map_or(&[], |it| it.all)
     }
 
     /// Whether every replica has handed over.
@@ -245,6 +289,7 @@ mod tests {
     /// and a `0` that the replicas are unaware. Replicas after a `|` have come since the loss.
     /// Remotes in brackets are known residents: those after a `;` have gone by a replica's list, and
     /// a `*` says that the list is cut. Remotes after a `/` are witnesses, of which two must agree.
+    /// An `o` says that our copy may be old, and an `n` that no copies are made.
     fn outcomes(letters: &str) -> Vec<Option<Outcome>> {
         let outcome = |letter| match letter {
             'C' => Some(Outcome::UpToDate { is_whole: true }),
@@ -257,13 +302,15 @@ mod tests {
             '.' => Some(Outcome::Unreachable),
             _ => None,
         };
-        letters.chars().filter(|letter| !"+/0|[];*".contains(*letter)).map(outcome).collect()
+        letters.chars().filter(|letter| !"+/0|[];*on".contains(*letter)).map(outcome).collect()
     }
 
     /// The first second at which the server is caught up, if any in the first hour is.
     fn caught_up_after(need: Need, replicas: &str, remotes: &str) -> Option<u64> {
         let (has_more_remotes, are_replicas_unaware) =
             (remotes.contains('+'), replicas.contains('0'));
+        let doubts =
+            Doubts { is_old_copy: replicas.contains('o'), is_uncopied: replicas.contains('n') };
         let before = |text: &str, mark| outcomes(text.split(mark).next().unwrap());
         let earlier_replicas = &before(replicas, '|');
         let known = remotes.split(['[', ']']).nth(1);
@@ -282,6 +329,7 @@ mod tests {
                 replicas,
                 earlier_replicas,
                 are_replicas_unaware,
+                doubts,
                 residents,
                 remotes,
                 witnesses,
@@ -350,6 +398,15 @@ mod tests {
             (Loss, "0|C", "[.]", NEVER),
             (Loss, "0|C", "[C]", AT_ONCE),
             (Restart, "0u", ".", AT_ONCE),
+            // Nor does one that lacks the room, or that need not have had a copy.
+            (Loss, "o-", "", AT_ONCE),
+            (Loss, "o-", "[.]", NEVER),
+            (Loss, "ou", "[u]", NEVER),
+            (Loss, "o-", "[C]", AT_ONCE),
+            (Loss, "o-C", "[.]", AT_ONCE),
+            (Loss, "nC", "", AT_ONCE),
+            (Loss, "nC", "[C.]", NEVER),
+            (Loss, "nC", "[u-]", AT_ONCE),
             // Once it is accepted, only a replica that is still handing over events is waited for.
             (AcceptedLoss, ".!", "", AT_ONCE),
             (AcceptedLoss, ".>", "", NEVER),
@@ -371,6 +428,23 @@ mod tests {
         for (need, replicas, remotes, expected) in table {
             let found = caught_up_after(need, replicas, remotes);
             assert_eq!(found, expected, "{need:?}, replicas {replicas:?}, remotes {remotes:?}");
+        }
+    }
+
+    #[test]
+    fn the_records_are_back_only_if_no_more_disks_were_lost_than_there_are_copies() {
+        use Receipt::*;
+        for (receipts, copies, expected) in [
+            (&[Intact][..], 1, true),
+            (&[Intact, Later], 1, true),
+            (&[Intact, AfterOwnLoss], 2, true),
+            (&[Intact, AfterOwnLoss], 1, false),
+            (&[Intact], 0, false),
+            (&[AfterOwnLoss], 1, false),
+            (&[Later], 1, false),
+            (&[], 1, false),
+        ] {
+            assert_eq!(are_records_back(receipts, copies), expected, "{receipts:?}, {copies}");
         }
     }
 

@@ -20,6 +20,8 @@ use crate::{Database, Records};
 const TABLE: &str = "losses";
 const LIST: &[u8] = b"list";
 const LAST_SERIAL: &[u8] = b"last serial";
+/// The serial number of the newest loss that was accepted while it might have cost records.
+const LAST_GIVEN_UP: &[u8] = b"last given up";
 /// How a loss's detail begins if the server's records were salvaged. Its cause does not tell: a file
 /// that is gone or cut short lacks commits, and so does a whole one without its count.
 pub(crate) const RECORDS_SET_ASIDE: &str = "server.db was set aside";
@@ -43,6 +45,10 @@ pub struct Loss {
     /// No other can know what that had.
     #[serde(default)]
     pub recovered_alone: bool,
+    /// Whether it, or a loss that it goes on from, ended although the replicas may not have had all of
+    /// the server's records.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_records: bool,
     /// The replicas that did not know the lost disk, because they came after it or had a loss too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unknown_to: BTreeSet<ServerName>,
@@ -96,6 +102,11 @@ impl Loss {
         !self.recovered && self.cause != Cause::Unreadable
     }
 
+    /// Whether this disk may lack records by it, its own or those that it keeps for the replicas.
+    fn may_have_cost_records(&self) -> bool {
+        self.is_of_server() && !self.is_taken_over && (self.is_open() || self.lacks_records)
+    }
+
     /// Whether no replica has made it good.
     fn is_open(&self) -> bool {
         self.is_outstanding() || self.recovered_alone
@@ -146,7 +157,19 @@ impl Losses {
         self.list.borrow().iter().any(|it| it.room_id.is_none() && it.is_open())
     }
 
-    /// When the newest such loss came to light, of those that were not taken over.
+    /// The serial number of the newest loss that there has been, or 0.
+    pub fn last_serial(records: &mut Database) -> io::Result<u64> {
+        read(records, LAST_SERIAL)
+    }
+
+    /// Whether a later loss than this one may have cost records. Accepting it does not bring them back.
+    pub fn has_lost_records_since(records: &mut Database, serial: u64) -> io::Result<bool> {
+        let is_later = |it: &Loss| it.serial > serial && it.may_have_cost_records();
+        Ok(read::<u64>(records, LAST_GIVEN_UP)? > serial
+            || read::<Vec<Loss>>(records, LIST)?.iter().any(is_later))
+    }
+
+    /// When the newest open loss of the whole server came to light, of those that were not taken over.
     pub fn own_noticed_ms(&self) -> Option<u64> {
         let is_own = |it: &&Loss| it.room_id.is_none() && it.is_open() && !it.is_taken_over;
         self.list.borrow().iter().rfind(is_own).map(|it| it.noticed_ms)
@@ -270,6 +293,13 @@ impl Losses {
         })
     }
 
+    /// Notes that the replicas may not have had all the records that a loss has taken.
+    pub fn mark_lacking_records(&self, serial: u64) -> io::Result<()> {
+        self.edit(|list| {
+            list.iter_mut().filter(|it| it.serial == serial).for_each(|it| it.lacks_records = true)
+        })
+    }
+
     /// Notes that the server has caught up after a loss. It stays listed.
     pub fn mark_recovered(&self, serial: u64, is_alone: bool) -> io::Result<()> {
         self.edit(|list| {
@@ -282,7 +312,14 @@ impl Losses {
     /// Strikes losses off the list, so that the server goes on without what it has not got back.
     /// Returns those that were chosen.
     pub fn accept(&self, chosen: impl Fn(&Loss) -> bool) -> io::Result<Vec<Loss>> {
-        let accepted = self.edit(|list| Vec::from_iter(list.extract_if(.., |it| chosen(it))))?;
+        let accepted = self.change(|records| {
+            let mut list: Vec<Loss> = read(records, LIST)?;
+            let accepted = Vec::from_iter(list.extract_if(.., |it| chosen(it)));
+            if let Some(given_up) = accepted.iter().rfind(|it| it.may_have_cost_records()) {
+                write(records, LAST_GIVEN_UP, &given_up.serial)?;
+            }
+            write(records, LIST, &list).map(|()| accepted)
+        })?;
         for Loss { room_id, detail, recovered, .. } in &accepted {
             tracing::warn!(room = room_id.as_deref(), recovered, "accepted a known loss: {detail}");
         }
@@ -318,6 +355,7 @@ pub(crate) fn record_in(
     let is_replaced = |loss: &mut Loss| (loss.room_id.as_ref(), loss.cause) == (room_id, cause);
     // What no replica could give back after the earlier loss is still gone.
     let earlier = list.extract_if(.., is_replaced).last();
+    let lacks_records = earlier.as_ref().is_some_and(|it| it.lacks_records);
     let (recovered_alone, unknown_to, later_replicas) = earlier
         .map(|it| (it.recovered_alone, it.unknown_to, it.later_replicas))
         .unwrap_or_default();
@@ -329,6 +367,7 @@ pub(crate) fn record_in(
         noticed_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         recovered: cause == Cause::SigningKey,
         recovered_alone,
+        lacks_records,
         unknown_to,
         later_replicas,
         is_taken_over: false,

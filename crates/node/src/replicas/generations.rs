@@ -1,21 +1,26 @@
 //! How a server finds out that its disk has gone back in time: see [`DiskGeneration`].
 
 use std::collections::HashSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use roomstate_event::ServerName;
+use roomstate_protocol::readiness::{Receipt, are_records_back};
 use roomstate_protocol::replicas::DiskGeneration;
-use roomstate_store::Cause;
+use roomstate_store::{Cause, Database, Loss, Losses};
 use serde::{Deserialize, Serialize};
 
 use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Priority, errors};
 
-/// The last tick of each of our runs.
+/// The last tick of each of our runs, and the two counts below.
 const RUNS_TABLE: &str = "runs";
-/// The last generation of each replica's disk.
+const REFILLS: &[u8] = b"refills";
+/// The refills that were made good. All that an earlier disk had is on this one.
+const COMPLETE_REFILLS: &[u8] = b"complete refills";
+/// What we have last [heard](Heard) of each replica's disk.
 const REPLICAS_TABLE: &str = "marks";
 /// When the last loss that each replica has told us of came to light.
 const LOSSES_TABLE: &str = "losses of replicas";
@@ -29,6 +34,23 @@ pub(super) struct OwnLoss {
     pub is_unnoted: bool,
 }
 
+/// A replica's last generation.
+#[derive(Clone, Copy, PartialEq, Deserialize, Serialize)]
+struct Heard {
+    #[serde(flatten)]
+    generation: DiskGeneration,
+    /// The serial number of our newest loss, as of when that disk last had all its records.
+    #[serde(default)]
+    after_loss: u64,
+}
+
+/// What we know of a replica's earlier disk.
+pub(super) struct Memory {
+    pub generation: Option<DiskGeneration>,
+    /// Whether we may have lost some of the records that we kept for it.
+    pub lacks_records: bool,
+}
+
 /// Our own disk's generations, and those that the replicas have left here.
 pub(super) struct Generations {
     context: Arc<Context>,
@@ -39,6 +61,8 @@ pub(super) struct Generations {
     has_changed: AtomicBool,
     /// The replicas whose memory of us has been examined in this run. Only those get a new one.
     examined: Mutex<HashSet<ServerName>>,
+    /// The replicas that have said, while we were catching up, that they may have lost some of our records.
+    lacking: Mutex<HashSet<ServerName>>,
 }
 
 impl Generations {
@@ -49,6 +73,7 @@ impl Generations {
             tick: Default::default(),
             has_changed: AtomicBool::new(true),
             examined: Mutex::default(),
+            lacking: Mutex::default(),
         }
     }
 
@@ -68,7 +93,8 @@ impl Generations {
             self.context.records.run(move |records| records.put(RUNS_TABLE, &key, &value)).await?;
             *tick += 1;
         }
-        Ok(Some(DiskGeneration { run, tick: *tick }))
+        let refills = self.context.records.run(|it| number(it, REFILLS)).await?.unwrap_or(0);
+        Ok(Some(DiskGeneration { run, tick: *tick, refills }))
     }
 
     /// Examines the generation that a replica holds for us. One from a later disk is a known loss.
@@ -82,22 +108,62 @@ impl Generations {
         if self.examined.lock().contains(name) {
             return Ok(());
         }
-        if let Some(DiskGeneration { run, tick }) = held {
-            let stored = self.context.records.run(move |it| it.get(RUNS_TABLE, &run.to_be_bytes()));
-            let reached = stored.await?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes);
-            if reached < Some(tick) {
-                let detail =
-                    format!("this disk is empty or old, since {name} has seen a later one");
-                let losses = self.context.losses.clone();
-                let record = move || {
-                    losses.record(None, Cause::OldDisk, detail).map_err(errors::unavailable)
-                };
-                errors::blocking(record).await?;
-            }
+        if let Some(held) = held
+            && self.context.records.run(move |it| is_of_later_disk(it, held)).await?
+        {
+            let detail = format!("this disk is empty or old, since {name} has seen a later one");
+            let context = self.context.clone();
+            errors::blocking_job(move || {
+                context
+                    .losses
+                    .record(None, Cause::OldDisk, detail)
+                    .map_err(JobError::unavailable)?;
+                context.records.transact(|records| {
+                    let refills =
+                        number(records, REFILLS)?.unwrap_or(0).max(held.refills.saturating_add(1));
+                    records.put(RUNS_TABLE, REFILLS, &refills.to_be_bytes())
+                })
+            })
+            .await?;
         }
         self.note_if_later(name, held.is_none() && !has_lost).await?;
         self.examined.lock().insert(name.clone());
         Ok(())
+    }
+
+    /// Notes that a replica may have lost some of our records.
+    pub fn note_lacking(&self, name: &ServerName) {
+        self.lacking.lock().insert(name.clone());
+    }
+
+    /// Records that the server has caught up after a loss, and what the replicas' word was worth.
+    pub async fn end_loss(&self, loss: &Loss) -> Result<(), JobError> {
+        let (context, serial, names) =
+            (self.context.clone(), loss.serial, self.context.settings.replica_names());
+        let is_alone = names.iter().all(|it| loss.unknown_to.contains(it));
+        let receipts = Vec::from_iter(names.iter().map(|name| match name {
+            _ if loss.later_replicas.contains(name) => Receipt::Later,
+            _ if self.lacking.lock().contains(name) => Receipt::AfterOwnLoss,
+            _ => Receipt::Intact,
+        }));
+        let lacks_records =
+            loss.is_of_server() && !are_records_back(&receipts, context.settings.copies);
+        let is_refill = loss.is_of_server() && !is_alone;
+        errors::blocking_job(move || {
+            context.records.transact(|records| {
+                match number(records, REFILLS)?.filter(|_| is_refill) {
+                    Some(refills) => {
+                        records.put(RUNS_TABLE, COMPLETE_REFILLS, &refills.to_be_bytes())
+                    }
+                    None => Ok(()),
+                }
+            })?;
+            if lacks_records {
+                context.losses.mark_lacking_records(serial).map_err(JobError::unavailable)?;
+            }
+            context.losses.mark_recovered(serial, is_alone).map_err(JobError::unavailable)
+        })
+        .await
     }
 
     /// Records which replicas have come only after a loss. That is durable before they get a
@@ -173,28 +239,50 @@ impl Generations {
         let keep = self.context.records.run(move |records| {
             match records.get(REPLICAS_TABLE, name.as_bytes())? {
                 Some(_) => Ok(()),
-                None => records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&first)?),
+                None => {
+                    let heard =
+                        Heard { generation: first, after_loss: Losses::last_serial(records)? };
+                    records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&heard)?)
+                }
             }
         });
         keep.await
     }
 
-    /// Keeps a replica's new generation, if it gives one, and returns the one before.
+    /// Keeps a replica's new generation, if it gives one, and returns what we knew before. A disk that
+    /// `lacks_records` itself cannot make up for those that we have lost of it.
     pub async fn swap(
         &self,
         name: ServerName,
         new: Option<DiskGeneration>,
-    ) -> Result<Option<DiskGeneration>, JobError> {
+        lacks_records: bool,
+    ) -> Result<Memory, JobError> {
         let swap = self.context.records.run(move |records| {
             let held = records.get(REPLICAS_TABLE, name.as_bytes())?;
-            let held = held.and_then(|json| serde_json::from_slice(&json).ok());
+            let held: Option<Heard> = held.and_then(|json| serde_json::from_slice(&json).ok());
+            let heard_after = held.map_or(0, |it| it.after_loss);
+            let after_loss =
+                if lacks_records { heard_after } else { Losses::last_serial(records)? };
+            let new = new.map(|generation| Heard { generation, after_loss });
             if new.is_some() && new != held {
                 records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&new)?)?;
             }
-            Ok(held)
+            Ok(Memory {
+                generation: held.map(|it| it.generation),
+                lacks_records: Losses::has_lost_records_since(records, heard_after)?,
+            })
         });
         swap.await
     }
+}
+
+fn is_of_later_disk(records: &mut Database, held: DiskGeneration) -> io::Result<bool> {
+    Ok(number(records, &held.run.to_be_bytes())? < Some(held.tick)
+        && number(records, COMPLETE_REFILLS)?.unwrap_or(0) <= held.refills)
+}
+
+fn number(records: &mut Database, key: &[u8]) -> io::Result<Option<u64>> {
+    Ok(records.get(RUNS_TABLE, key)?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes))
 }
 
 /// A room in which the replica has a user, and we have none, may have gone on without us. So it

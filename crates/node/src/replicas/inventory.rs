@@ -39,6 +39,11 @@ struct PageQuery {
     /// The asker's new [`DiskGeneration`].
     run: Option<u32>,
     tick: Option<u64>,
+    #[serde(default)]
+    refills: u64,
+    /// Whether the asker may lack some of its own records.
+    #[serde(default)]
+    lacks_records: bool,
     /// The asker's run, for which it wants a [ticket](super::fence).
     term: Option<u32>,
     /// The asker's [`OwnLoss`].
@@ -63,6 +68,9 @@ struct Page {
     own_loss: Option<OwnLoss>,
     /// The last generation that the asker left here.
     generation: Option<DiskGeneration>,
+    /// Whether the answering server may have lost some of the asker's records since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lacks_records: bool,
     /// For a replica that reads the whole list, the answering server's own generation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     own_generation: Option<DiskGeneration>,
@@ -179,7 +187,7 @@ impl Driver {
     /// that none of them knew is accepted, and a second loss must not hide that.
     async fn note_replicas(&mut self) {
         let context = self.replicas.0.context.clone();
-        let know_all = context.loss_of_rooms().is_none();
+        let know_all = context.loss_unknown_to_replicas().is_none();
         let is_open = know_all && (!self.has_agreed || context.losses.may_lack_anything());
         if !is_open && self.are_noted.replace(know_all) != Some(know_all) {
             let names = if know_all { context.settings.replica_names() } else { Vec::new() };
@@ -262,14 +270,9 @@ impl Driver {
     /// Records as recovered each loss whose rooms have all caught up since.
     async fn end_losses(&self) {
         let outstanding = self.replicas.0.context.losses.outstanding();
-        for Loss { serial, detail, unknown_to, .. } in
-            outstanding.into_iter().filter(|it| self.is_made_good(it))
-        {
-            let losses = self.replicas.0.context.losses.clone();
-            let is_alone = self.replicas.all().iter().all(|it| unknown_to.contains(&it.name));
-            let mark = move || losses.mark_recovered(serial, is_alone).map_err(errors::unavailable);
-            if errors::blocking(mark).await.is_ok() {
-                tracing::info!("caught up after a known loss: {detail}");
+        for loss in outstanding.iter().filter(|it| self.is_made_good(it)) {
+            if self.replicas.0.generations.end_loss(loss).await.is_ok() {
+                tracing::info!("caught up after a known loss: {}", loss.detail);
             }
         }
     }
@@ -394,8 +397,11 @@ async fn read_page(
 ) -> Result<Page, ClientError> {
     let generations = &replicas.0.generations;
     let generation = generations.for_replica(name).await?;
-    let generation =
-        generation.map(|DiskGeneration { run, tick }| format!("&run={run}&tick={tick}"));
+    let generation = generation.map(|DiskGeneration { run, tick, refills }| {
+        let context = &replicas.0.context;
+        let lacks_records = context.losses.may_lack_anything() || context.loss_of_rooms().is_some();
+        format!("&run={run}&tick={tick}&refills={refills}&lacks_records={lacks_records}")
+    });
     let term = replicas.0.syncing.runs.own;
     let loss = generations.own_loss_for(name).await?;
     let loss = loss.map(|it| format!("&lost_ms={}&is_unnoted={}", it.noticed_ms, it.is_unnoted));
@@ -417,6 +423,9 @@ async fn read_page(
         return Err(ClientError::BadResponse("another list of replicas".into()));
     }
     generations.examine(name, page.generation, page.own_loss.is_some()).await?;
+    if page.lacks_records && !replicas.has_room_list() {
+        generations.note_lacking(name);
+    }
     if let Some(loss) = page.own_loss {
         generations.share_loss_of(name, loss, &replicas.0.rooms).await?;
     }
@@ -470,9 +479,10 @@ pub(super) fn routes() -> Router<Replicas> {
 /// Lists the rooms that the asker may read: for a replica, all of them.
 async fn serve_rooms(
     State(replicas): State<Replicas>,
-    Query(PageQuery { after, seen, run, tick, term, lost_ms, is_unnoted, view }): Query<PageQuery>,
+    Query(query): Query<PageQuery>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
+    let PageQuery { after, seen, run, tick, refills, term, lost_ms, is_unnoted, view, .. } = query;
     let (sender, origin) = (request.sender(), request.origin);
     // Whatever the asker takes from us after this, no earlier copy of its own can come behind it.
     let ticket = match term {
@@ -498,8 +508,9 @@ async fn serve_rooms(
         page.own_loss = generations.own_loss_for(&origin).await?;
         let theirs = view.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
         page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);
-        let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
-        page.generation = generations.swap(origin.clone(), new).await?;
+        let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick, refills });
+        let memory = generations.swap(origin.clone(), new, query.lacks_records).await?;
+        (page.generation, page.lacks_records) = (memory.generation, memory.lacks_records);
         if seen == UNSEEN {
             page.own_generation = generations.for_replica(&origin).await?;
         }

@@ -10,7 +10,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Account, Budget, Cost};
-use roomstate_store::{Cause, Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
+use roomstate_store::{Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
 use tokio::sync::Semaphore;
 
 use super::{Hearings, Priority};
@@ -235,6 +235,12 @@ impl Context {
     /// A loss that may have taken whole rooms, is yet to be accepted, and that no replica can make
     /// good. A room of which we were a member is in `server.db` alone, so damage can cost that too.
     pub fn loss_of_rooms(&self) -> Option<Loss> {
+        self.loss_unknown_to_replicas()
+            .or_else(|| self.losses_of_server().find(|it| it.lacks_records))
+    }
+
+    /// Such a loss, if no replica even knew the lost disk.
+    pub(crate) fn loss_unknown_to_replicas(&self) -> Option<Loss> {
         let is_alone = self.settings.replica_names().is_empty();
         self.losses_of_server().find(|it| is_alone || it.recovered_alone)
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use rand::seq::IteratorRandom;
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
-use roomstate_protocol::readiness::{Need, Outcome, Situation};
+use roomstate_protocol::readiness::{Doubts, Need, Outcome, Situation};
 use roomstate_protocol::residents::Residents;
 use roomstate_protocol::sync::{Action, Input, Lost, Report};
 use roomstate_store::{Cause, Loss};
@@ -249,19 +249,26 @@ impl Driver {
         let lost = (!losses.is_empty()).then(|| {
             let mut replicas = context.settings.replica_names();
             // A damaged file that no replica gives back makes its room a partial one instead.
+            let has_gone_back = |loss: &Loss| {
+                !loss.recovered && (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
+            };
             let is_unknown = |loss: &Loss| {
-                !loss.recovered
-                    && (loss.room_id.is_none() || loss.cause == Cause::OldDisk)
+                has_gone_back(loss)
                     && (loss.recovered_alone
                         || replicas.iter().any(|name| loss.unknown_to.contains(name)))
             };
             // A room that has never been whole here waits for a whole one anyway.
             let are_replicas_unaware = room.is_whole() && losses.iter().any(is_unknown);
+            let has_replicas = !replicas.is_empty();
+            let doubts = Doubts {
+                is_old_copy: has_replicas && room.is_whole() && losses.iter().any(has_gone_back),
+                is_uncopied: has_replicas && context.settings.copies == 0,
+            };
             let is_open =
                 |loss: &&Loss| !loss.recovered || loss.recovered_alone && !room.is_whole();
             replicas.retain(|name| losses.iter().filter(is_open).any(|it| it.is_older_than(name)));
             let residents = self.known.residents.clone();
-            Lost { residents, later_replicas: replicas, are_replicas_unaware }
+            Lost { residents, later_replicas: replicas, are_replicas_unaware, doubts }
         });
         if lost != self.lost {
             self.lost.clone_from(&lost);

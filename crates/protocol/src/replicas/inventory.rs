@@ -200,6 +200,7 @@ impl Inventory {
             replicas,
             earlier_replicas: replicas,
             are_replicas_unaware: false,
+            doubts: Default::default(),
             residents: None,
             remotes: &[],
             witnesses: (&[], 0),

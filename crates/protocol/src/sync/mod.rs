@@ -103,6 +103,8 @@ pub struct Lost {
     /// Whether some replica does not know what the lost disk had, because it is such a one or has
     /// a loss too.
     pub are_replicas_unaware: bool,
+    /// Why the replicas may lack something all the same.
+    pub doubts: crate::readiness::Doubts,
 }
 
 /// What a [`RoomSync`] wants done.

@@ -205,7 +205,8 @@ impl RoomSync {
     pub fn awaited_residents(&self) -> Option<Vec<ServerName>> {
         let is_awaited =
             |it: &Contact| it.is_known_resident && !readiness::has_answered(it.evidence());
-        self.shows(|it| it.needs_residents()).then(|| self.contacts.named(is_awaited).collect())
+        self.shows(|it| it.needs_residents() || it.hears_residents_too())
+            .then(|| self.contacts.named(is_awaited).collect())
     }
 
     /// Whether the room is catching up, and has heard enough.
@@ -276,6 +277,10 @@ impl RoomSync {
 
     fn are_replicas_unaware(&self) -> bool {
         self.lost.as_ref().is_some_and(|it| it.are_replicas_unaware)
+    }
+
+    fn doubts(&self) -> readiness::Doubts {
+        self.lost.as_ref().map(|it| it.doubts).unwrap_or_default()
     }
 
     fn note_lost(&mut self, lost: Option<Lost>) {
@@ -384,6 +389,7 @@ impl RoomSync {
         let is_settled = contact.is_resident() || contact.outcome == Some(Outcome::Ahead);
         let may_tell = contact.is_replica
             || self.depends_on_remotes()
+            || contact.is_known_resident && self.doubts() != Default::default()
             || matches!(self.need, Some((Need::History, _)));
         contact.is_urgent
             || self.awaits(contact)
@@ -524,6 +530,7 @@ impl RoomSync {
             replicas: &outcomes(|it| it.is_replica),
             earlier_replicas: &outcomes_but(|it| it.is_replica, later),
             are_replicas_unaware: self.are_replicas_unaware(),
+            doubts: self.doubts(),
             residents: self.residents.is_known().then_some(residents),
             remotes: &outcomes(|it| !it.is_replica),
             witnesses: (&outcomes(|it| it.is_witness), self.witness_threshold),
