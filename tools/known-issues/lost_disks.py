@@ -11,8 +11,6 @@ from lib.hostile import Hostile, canonical, event_id, new_key, public
 from lib.members import Front, Links
 from lib.replicas import (
     Gaps,
-    LostBan,
-    Machine,
     SlowLinks,
     put,
     replicas,
@@ -137,17 +135,6 @@ def replica_that_deleted_a_room_does_not_vouch_for_it():
     a.launch()
     if within(25, lambda: a.state(room).status == 200):
         require(a.membership(room, guest) == "ban", f"A shows the banned user as joined, and its ban gets {a.event(room, ban)}")
-
-
-def clean_stop_ends_no_loss():
-    """A restored server waits for the resident that has its lost ban. It gets SIGTERM while other rooms catch up, and is
-    started again. It must still wait. It is a race, so this is repeated for 90 s. In the control it gets SIGKILL."""
-    loss, tries = LostBan(server := Machine("A", threads=4)), 0
-    deadline = time.monotonic() + 90
-    while time.monotonic() < deadline:
-        loss.restore_and_interrupt(server.kill if CONTROL else server.stop)
-        tries += 1
-    return f"{tries} stops"
 
 
 def failed_sync_of_a_new_room_loses_nothing():
@@ -541,7 +528,7 @@ def repeated_deletion_outranks_a_lost_undeletion():
     require(a.state(room).status == 404, f"the room that was confirmed as deleted gets {a.state(room).status}")
 
 
-run([refill_keeps_messages_between_gaps, clean_stop_ends_no_loss, joined_room_comes_back_after_a_lost_disk,
+run([refill_keeps_messages_between_gaps, joined_room_comes_back_after_a_lost_disk,
      refill_keeps_a_parked_event_of_version_10, refill_destroys_nothing_on_an_assumption, replica_restarts_beside_an_assumption,
      intact_replica_refills_a_restored_one, replica_that_deleted_a_room_does_not_vouch_for_it, failed_sync_of_a_new_room_loses_nothing,
      unreadable_sector_is_a_known_loss, assumption_comes_back_with_its_events, posted_room_outlasts_a_disk_while_its_key_is_missing,

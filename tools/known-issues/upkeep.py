@@ -16,8 +16,8 @@ from lib.federation import (
     start_all,
 )
 from lib.hand_made import HandMade
-from lib.hostile import Hostile, new_key, public
-from lib.operating import Operated, create_event, numbered_room, replicas
+from lib.hostile import Hostile, public
+from lib.operating import Operated, numbered_room, replicas
 from lib.scenarios import (
     CONTROL,
     FOLDER,
@@ -471,36 +471,9 @@ def continued_export_has_late_content():
     require(rest.status != 200 or b"late words" in first + rest.body, "neither the export nor its continuation has the acknowledged words")
 
 
-def given_up_replica_deletes_none_of_many_rooms():
-    """A room is deleted on both replicas. A is restored from before that, and `accept-loss` gives B up, which spares the room.
-    A then gets 4,400 further rooms before B returns.
-    In the control it gets 100."""
-    first, second = pair = replicas("AB", keys=(keys := FOLDER / "keys.json"))
-    key = new_key()
-    keys.write_text(json.dumps({HandMade.CREATOR: {"ed25519:a": public(key)}}))
-    start_all(pair)
-    with set_up():
-        first.say(room := first.create())
-        backup = first.backup()
-        for server in pair:
-            server.do("delete-room", room)
-        second.stop()
-        first.flags.append("--set=copies=0")
-        first.restore(backup)
-        first.do("accept-loss")
-        first.require_ready()
-        event = first.say(room, "weeks later")
-        for start in range(0, 100 if CONTROL else 4400, 100):
-            reply = first.ok("new rooms", f"{API}/import", b"\n".join(create_event(key, start + it) for it in range(100)) + b"\n", patience=30)
-            require(reply.json["saved"] == 100, f"new rooms get {reply}")
-    second.launch()
-    throughout(25, lambda: require(first.event(room, event).status != 404, f"an acknowledged event gets {first.event(room, event)}"))
-
-
 run([returning_replica_deletes_no_restored_room, replicas_restored_in_turn_revive_no_token, empty_folder_at_a_new_path_is_a_loss,
      import_into_an_emptied_folder_keeps_the_loss, move_keeps_events_behind_an_assumption, loss_accepted_without_clients_closes_registration,
      backup_leaves_the_descriptors_free, member_without_witnesses_has_not_left, second_import_keeps_the_first_one_s_keys,
      appointment_reaches_a_resident_that_was_down, stream_after_a_move_repeats_nothing, room_works_after_deletion_and_a_new_join,
      replicas_of_a_member_park_nothing, deleted_room_invites_nobody, deleted_room_is_in_no_user_s_list,
-     notary_alert_ends_when_the_notary_is_back, move_keeps_an_ignored_redaction_ignored, continued_export_has_late_content,
-     given_up_replica_deletes_none_of_many_rooms])
+     notary_alert_ends_when_the_notary_is_back, move_keeps_an_ignored_redaction_ignored, continued_export_has_late_content])

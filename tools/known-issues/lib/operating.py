@@ -20,7 +20,6 @@ from lib.federation import (
     ports,
 )
 from lib.hand_made import HandMade
-from lib.hostile import canonical, digest, signature
 from lib.scenarios import FOLDER, execute, program, require, spawn, within
 
 
@@ -182,11 +181,3 @@ def numbered_room(number):
         def add(self, kind, content, *more, **fields):
             return super().add(kind, content | {"number": number} if kind == "m.room.create" else content, *more, **fields)
     return Numbered()
-
-
-def create_event(key, number):
-    """The line of a room's first event."""
-    event = {"type": "m.room.create", "state_key": "", "content": {"room_version": "12", "number": number}, "depth": 1,
-             "sender": f"@user:{HandMade.CREATOR}", "auth_events": [], "prev_events": [], "origin_server_ts": 1_750_000_000_000}
-    event["hashes"] = {"sha256": digest(canonical(event))}
-    return canonical(event | {"signatures": {HandMade.CREATOR: {"ed25519:a": signature(key, event)}}})

@@ -3,14 +3,12 @@ import http.client
 import io
 import json
 import os
-import random
 import select
 import shutil
 import signal
 import tarfile
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from lib.federation import (
     API,
@@ -20,8 +18,6 @@ from lib.federation import (
     exchange,
     in_room,
     patiently,
-    require_alike,
-    start_all,
 )
 from lib.hostile import KEPT_BY_REDACTION, Hostile, canonical, event_id
 from lib.members import Links
@@ -133,44 +129,6 @@ class Gaps:
         path = in_room(self.room, f"assumptions/state/{escape(event)}")
         reply = patiently(20, lambda: put(self.server, path, {"state": self.state}))
         require(b'"in_force"' in reply.body, f"the assumption gets {reply}")
-
-
-class LostBan:
-    """A server without replicas has a backup from before a ban, and the only resident with that ban is down. Its 60 other rooms
-    are shared with a server that is up."""
-
-    @set_up()
-    def __init__(self, server):
-        self.server, self.other, gone, self.guest = server, Machine("O"), Server("G"), f"@guest:{server.name}"
-        start_all([server, self.other, gone])
-        self.room, *self.rooms = [server.create() for _ in range(61)]
-        gone.settle_in(self.room, [server])
-        server.set_membership(self.room, self.guest, "join")
-        list(ThreadPoolExecutor(4).map(lambda room: self.other.settle_in(room, [server]), self.rooms))
-        time.sleep(4)
-        self.backup = server.backup()
-        self.ban = server.set_membership(self.room, self.guest, "ban")
-        require_alike([server, gone], self.room, self.ban)
-        gone.kill()
-
-    def restore_and_interrupt(self, interrupt):
-        """Restores the server, calls `interrupt` while the other rooms catch up, and starts it again. It must go on waiting."""
-        server, deadline, count = self.server, time.monotonic() + 5, random.randint(8, 35)
-        server.restore(self.backup)
-        server.log.write_text("")
-        self.other.pause()
-        server.launch()
-        within(10, server.losses)
-        time.sleep(0.3)
-        self.other.resume()
-        while server.log.read_text().count("caught up") < count and time.monotonic() < deadline:
-            time.sleep(0.0003)
-        interrupt()
-        server.launch()
-        if all(it["recovered"] for it in within(20, server.losses)) and within(20, lambda: server.state(self.room).status == 200):
-            require(server.membership(self.room, self.guest) == "ban",
-                    f"the loss has ended: /ready is {server.call('/ready').status}, the banned user is joined, "
-                    f"and the ban gets {server.event(self.room, self.ban)}")
 
 
 def version_10_message(remote, room, prev, auth, **fields):
