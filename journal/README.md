@@ -179,6 +179,20 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
+- [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
+- [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).
+- [A large file with its newest events first got 429 for ever](bugs/a-large-file-with-its-newest-events-first-got-429-for-ever.md).
+- [A saved event was named as missing](bugs/a-saved-event-was-named-as-missing.md).
+- [A rejected create event got 503 for ever](bugs/a-rejected-create-event-got-503-for-ever.md).
+- [Good events were refused before their key and room](bugs/good-events-were-refused-before-their-key-and-room.md).
+- [One parked room held up all others](bugs/one-parked-room-held-up-all-others.md).
+- [An event awaited only one of its keys](bugs/an-event-awaited-only-one-of-its-keys.md).
+- [Another key under its ID dropped a parked event](bugs/another-key-under-its-id-dropped-a-parked-event.md).
+- [A refill started a room from a second create event](bugs/a-refill-started-a-room-from-a-second-create-event.md).
+- [A parked room was whole nowhere](bugs/a-parked-room-was-whole-nowhere.md).
+- [A refill dropped a parked event of an older room](bugs/a-refill-dropped-a-parked-event-of-an-older-room.md).
+- [A guessed room version dropped a saved event](bugs/a-guessed-room-version-dropped-a-saved-event.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [The contact counted as a witness that an event is redacted](bugs/the-contact-witnessed-its-own-redaction.md).

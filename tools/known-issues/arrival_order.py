@@ -11,6 +11,7 @@ from lib.scenarios import (
     FOLDER,
     eventually,
     execute,
+    must_hold,
     program,
     require,
     run,
@@ -25,6 +26,7 @@ def require_resolved(server, room, event, what):
     require(reply.status == 200, f"{what} gets {reply}{named}")
 
 
+@must_hold
 def one_parked_room_too_many():
     """A parked create event for which `limits.rooms` leaves no place keeps no other room's events parked."""
     with set_up():
@@ -41,6 +43,7 @@ def one_parked_room_too_many():
     require(reply.status == 409 and reply.json["missing"] == [gap.id], f"an event that lacks its parent gets {reply}")
 
 
+@must_hold
 def second_key_comes_late():
     """An event that its server has signed with two keys resolves once either is known, whichever came first."""
     with set_up():
@@ -57,6 +60,7 @@ def second_key_comes_late():
     eventually(40, lambda: require_resolved(key_last, room, message, "a server with the same events and keys as one that resolves them"))
 
 
+@must_hold
 def redacted_join_before_create():
     """A redacted join of room version 8 that was acknowledged is not denied once the create event has come."""
     with set_up():
@@ -75,6 +79,7 @@ def redacted_join_before_create():
     throughout(5, check)
 
 
+@must_hold
 def levels_before_create_and_key():
     """Good power levels of room version 10 are saved, or get a retry hint, before their key and their create event."""
     with set_up():
@@ -98,6 +103,7 @@ def levels_before_create_and_key():
     eventually(20, lambda: require_resolved(server, room, message, "the last event"))
 
 
+@must_hold
 def rejected_create_event():
     """A create event that the rules reject is refused, or gets its verdict. It does not get 503 for ever."""
     with set_up():
@@ -110,6 +116,7 @@ def rejected_create_event():
         require(reply.status == 200, f"an acknowledged event that lacks no ancestor and no key still gets {reply} after 30 s")
 
 
+@must_hold
 def saved_event_named_as_missing():
     """`missing` names the ancestors that have not come, and no acknowledged event that only waits for its key."""
     with set_up():
@@ -127,6 +134,7 @@ def saved_event_named_as_missing():
     require(named == ["the gap"], f"`missing` names {named}")
 
 
+@must_hold
 def flipped_bit_in_last_line():
     """A line of an export in which one bit has flipped counts as waiting, even if it is still JSON."""
     with set_up():
@@ -143,6 +151,7 @@ def flipped_bit_in_last_line():
             require(done.returncode != 0, f"with a flipped bit in the ban's `{spot.decode()}`, `{command}` leaves it out and exits with 0")
 
 
+@must_hold
 def large_file_newest_first():
     """The import of a whole room, newest first and larger than `limits.parked_mib`, succeeds or is refused. It is not told to retry for ever."""
     with set_up():
@@ -163,6 +172,7 @@ def large_file_newest_first():
     eventually(30, check)
 
 
+@must_hold
 def other_room_is_released():
     """"not yet resolvable" comes at once in a small room, while the parked events of a large one enter theirs."""
     with set_up():

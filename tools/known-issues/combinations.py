@@ -478,6 +478,7 @@ def member_with_many_witnesses_is_fed():
             f"60 s after a verified join it has had no feed: {room.standing(member).get('warnings')}")
 
 
+@must_hold
 def event_before_its_create_event_is_judged_by_the_notaries():
     """A server has had another key under the same ID, and B knows only the new one. A room with notaries, in which that server had
     spoken, is posted to B with its create event last. In the control that comes first."""
@@ -493,6 +494,7 @@ def event_before_its_create_event_is_judged_by_the_notaries():
     require(not refused and within(30, lambda: has_state(b, room, event_id(message))), f"{len(refused)} good events are refused: {refused[:1]}")
 
 
+@must_hold
 def third_replica_denies_no_parked_event():
     """An event whose key is missing is acknowledged by one of three replicas. In the control it lacks a parent instead."""
     with set_up():

@@ -207,6 +207,7 @@ def proxy_s_404_ends_no_refill():
     require(a.state(room).status == 404, f"10 s after it became ready, A answers {a.state(room).status} for the room that it had deleted")
 
 
+@must_hold
 def refill_keeps_a_parked_event_of_version_10():
     """An event of a room of version 10 is acknowledged while its key is unknown. It has `origin`, as Synapse's older events do.
     Both machines are replaced, one after the other is ready. The event must still be saved. In the control it has no `origin`."""
@@ -228,6 +229,7 @@ def refill_keeps_a_parked_event_of_version_10():
     require(set(found.values()) == {409}, f"both are ready, and the acknowledged event gets {found}")
 
 
+@must_hold
 def posted_room_outlasts_a_disk_while_its_key_is_missing():
     """The operator posts a whole room while its server's key cannot be had, and gets `copies: 1`. A's machine is replaced, and
     the key turns up. The room must then serve. In the control A is only restarted."""
@@ -362,6 +364,7 @@ def emptied_server_gives_no_short_list_of_keys():
     require(reply.status == 503 or key.encode() in reply.body, f"/ready is {a.call('/ready').status}, and /keys is {reply.status} without that key")
 
 
+@must_hold
 def refill_keeps_the_room_s_create_event():
     """The server that made a room of version 10 pushes a second create event, under a key that it publishes only when A's
     machine is replaced. A must get the true room back from its replica. In the control that key stays unknown."""

@@ -3,7 +3,10 @@
 mod support;
 
 use roomstate_event::RoomVersion::{self, V10, V11, V12};
-use roomstate_event::{EventId, Pdu, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, SigningKey};
+use roomstate_room::MemoryLog;
+use roomstate_store::import::{EventsFile, Import};
+use roomstate_testkit::line::Line;
 use serde_json::json;
 use support::{ALICE, BOB, Run, SERVERS, Story, roomstate};
 
@@ -353,4 +356,27 @@ fn no_answer_about_the_present_hides_that_events_wait() {
     assert_eq!(roomstate(&checkpoint, &whole, &SERVERS).code, 0);
     let incomplete = roomstate(&checkpoint, &stump, &SERVERS);
     assert!(incomplete.code == 3 && incomplete.stderr.contains("leaves out 5 events"));
+}
+
+#[test]
+fn no_flipped_bit_takes_an_event_out_unnoticed() {
+    let (key, file) =
+        (SigningKey::from_seed("a.example", "1", [1; 32]), tempfile::NamedTempFile::new().unwrap());
+    let mut keys = Keys::default();
+    keys.insert(key.server(), key.key_id(), key.verifying_key());
+    let import = Import { threads: std::num::NonZeroUsize::MIN, ..Import::new(&keys) };
+    for version in [V10, V12] {
+        let mut line = Line::found(version, &key, 1_700_000_000_000);
+        let start = String::from_iter(line.events.iter().map(|it| it.to_json() + "\n"));
+        let ban = line.add(&key, "m.room.member", Some(BOB), json!({"membership": "ban"}));
+        for bit in 0..8 * ban.to_json().len() {
+            let mut last = ban.to_json().into_bytes();
+            last[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&file, [start.as_bytes(), &last].concat()).unwrap();
+            let mut events = EventsFile::open(file.path()).unwrap();
+            let found = import.run(&mut events, MemoryLog::default(), &mut Vec::new()).unwrap();
+            let is_noticed = found.unresolved_len() > 0;
+            assert!(is_noticed || found.room.unwrap().holds(&ban.id()), "{}", last.escape_ascii());
+        }
+    }
 }

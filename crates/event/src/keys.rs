@@ -232,6 +232,11 @@ impl Keys {
         }
     }
 
+    /// How many keys of a server there are.
+    pub fn count_of(&self, server: &str) -> usize {
+        self.slice(server).len()
+    }
+
     /// Writes what [`from_json`](Self::from_json) reads.
     pub fn to_json(&self) -> String {
         let listed = |alike: &[(String, VerifyingKey)]| match alike {

@@ -7,6 +7,7 @@ use axum::extract::State;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
+use roomstate_node::intake::Provenance;
 use roomstate_node::rooms::{Sign, note_sign};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, errors};
 use roomstate_room::Inserted;
@@ -150,7 +151,7 @@ async fn take_in(
     if !put_off.is_empty() {
         refetch::later(matrix, room, request.sender(), put_off).await?;
     }
-    matrix.replicas.save_copies(&to_copy).await?;
+    matrix.replicas.save_copies_from(Provenance::Remote, &to_copy).await?;
     Ok(results)
 }
 

@@ -15,6 +15,7 @@ use roomstate_protocol::Timers;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use crate::intake::Provenance;
 use crate::replicas::Replicas;
 use crate::replicas::copies::room_id_of;
 use crate::{Intake, JobError, Outcomes, Priority, Saved, Source};
@@ -114,9 +115,10 @@ impl WriteBatches {
         events: Vec<Bytes>,
     ) -> Result<(Outcomes, usize), JobError> {
         let outcomes = self.intake.submit(Source::Operator, priority, events.clone()).await?;
-        let mut saved = Vec::new();
+        let (mut saved, mut parked) = (Vec::new(), Vec::new());
         for (event, outcome) in events.into_iter().zip(&outcomes) {
             match outcome {
+                Ok(Saved { inserted: None, .. }) => parked.push(event),
                 Ok(_) => saved.push(event),
                 Err(error) if error.retry_after().is_some() => return Err(error.clone()),
                 Err(_) => {}
@@ -124,6 +126,12 @@ impl WriteBatches {
         }
         // Duplicates are copied too, since they may be here from an attempt that failed for want of
         // a copy.
-        Ok((outcomes, self.replicas.save_copies(&saved).await?))
+        let mut copies = Vec::new();
+        for (provenance, events) in [(Provenance::Replica, saved), (Provenance::Operator, parked)] {
+            if !events.is_empty() {
+                copies.push(self.replicas.save_copies_from(provenance, &events).await?);
+            }
+        }
+        Ok((outcomes, copies.into_iter().min().unwrap_or(0)))
     }
 }

@@ -107,7 +107,9 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
     let look = move |room: &mut LiveRoom| {
         let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
         let missing_whole = intake.redacted.among(&missing);
-        missing.retain(|id| !missing_whole.contains(id));
+        missing.retain(|id| {
+            !missing_whole.contains(id) && !intake.parked.is_waiting(room.room_id(), id)
+        });
         let head_count = heads.len();
         let sources = room.sources_of(&heads).iter().map(|it| it.server().cloned()).collect();
         heads.truncate(MOST_NAMED);

@@ -5,9 +5,10 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{EventId, Pdu, ServerName, base64};
+use roomstate_event::{EventId, Pdu, ServerName, base64, json};
 use roomstate_federation::ClientError;
 use roomstate_matrix::RemoteHistory;
+use roomstate_node::intake::Provenance;
 use roomstate_node::member::Member;
 use roomstate_node::sync::Host;
 use roomstate_node::{
@@ -150,11 +151,13 @@ impl replicas::Host for SyncHost {
     fn submit_json(
         &self,
         source: Source,
+        provenance: Provenance,
         priority: Priority,
         events: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
         let server = self.server();
-        async move { server?.intake().submit(source, priority, events).await }.boxed()
+        async move { server?.intake().submit_relayed(source, provenance, priority, events).await }
+            .boxed()
     }
 
     fn hold_rooms(
@@ -201,12 +204,14 @@ impl replicas::Host for SyncHost {
     fn acknowledged_parked(&self, after: &str) -> Result<replicas::copies::Page, JobError> {
         let server = self.server()?;
         let parked = &server.intake().parked;
-        let names = parked.acknowledged(base64::decode_array(after), PARKED_PER_PAGE);
-        let events = parked.read(&names)?;
-        let events =
-            events.iter().filter_map(|json| roomstate_event::json::from_slice(json).ok()).collect();
+        let listed = parked.acknowledged(base64::decode_array(after), PARKED_PER_PAGE);
+        let (names, provenances): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
+        let read = parked.read(&names)?.into_iter().zip(provenances);
+        let (events, provenances) = read
+            .filter_map(|(line, it)| Some((json::from_slice::<json::Raw>(&line).ok()?, it)))
+            .unzip();
         let next = names.last().filter(|_| names.len() == PARKED_PER_PAGE).map(base64::encode);
-        Ok(replicas::copies::Page { events, next })
+        Ok(replicas::copies::Page { events, provenances, next })
     }
 }
 

@@ -71,7 +71,7 @@ fn secret_key(of: &Attacker, key_id: &str) -> SigningKey {
     SigningKey::from_seed(&of.server.name, key_id, rand::random())
 }
 
-fn approve(node: &Node, key: &SigningKey) {
+pub fn approve(node: &Node, key: &SigningKey) {
     let public = key.verifying_key().to_string();
     let choice = json!({"server": key.server(), "key_id": key.key_id(), "key": public});
     assert_eq!(node.post(&format!("{API}/keys/approve"), &choice.to_string()).status, 200);

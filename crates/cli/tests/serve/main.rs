@@ -48,6 +48,7 @@ mod members;
 mod notaries;
 mod odd_inputs;
 mod operating;
+mod parking;
 mod patience;
 mod plain;
 mod planning;

@@ -1,9 +1,11 @@
-//! Erasing the parked events that their rooms' redactions reach.
+//! Erasing the parked events that their rooms' redactions reach, and dropping those of which the room has
+//! got another copy.
 //!
 //! An event's ID and signatures hold for its redacted copy, so that can wait for the key instead.
 
 use std::sync::Arc;
 
+use roomstate_event::EventId;
 use roomstate_protocol::Timers;
 
 use super::Intake;
@@ -38,15 +40,35 @@ impl Intake {
         room: &RoomHandle,
         mut events: Vec<Unerased>,
     ) -> Result<bool, JobError> {
-        let keep_redacted = move |room: &mut LiveRoom| {
+        // The release of a create event notes who has posted it.
+        events.retain(|it| it.id != room.create().id() || !self.has_parked_due(room.room_id()));
+        let sort_out = move |room: &mut LiveRoom| {
+            let mut spare = Vec::new();
+            for event in &events {
+                spare.extend(has_best_copy(room, &event.id)?.then_some(event.name));
+            }
             events.retain(|it| room.is_redacted_for_good(&it.id, &it.origin));
-            Ok(Vec::from_iter(events.into_iter().map(|it| it.name)))
+            Ok((Vec::from_iter(events.into_iter().map(|it| it.name)), spare))
         };
-        let names = room.run(Priority::Live, keep_redacted).await?;
+        let (names, spare) = room.run(Priority::Live, sort_out).await?;
+        if !spare.is_empty() {
+            let intake = self.clone();
+            errors::blocking_job(move || intake.parked.remove(&spare)).await?;
+        }
         if names.is_empty() {
             return Ok(false);
         }
         let (intake, version) = (self.clone(), room.version());
         errors::blocking_job(move || intake.parked.erase(&names, version)).await.map(|()| true)
     }
+}
+
+/// Whether the room keeps a whole copy of an event, with good signatures.
+fn has_best_copy(room: &mut LiveRoom, id: &EventId) -> Result<bool, JobError> {
+    let is_kept = match room.position(id) {
+        _ if room.is_outlier(id) => false,
+        Some(position) => !room.is_unverified_at(position)?,
+        None => room.is_waiting(id) && room.keeps(id),
+    };
+    Ok(is_kept && room.event(id)?.is_some_and(|it| it.is_whole()))
 }

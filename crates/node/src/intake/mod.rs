@@ -12,7 +12,7 @@ mod release;
 mod screen;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub use self::key_eviction::keep_evicting;
 pub use self::parked::Parked;
 pub(crate) use self::parked::ParkedEvent;
-pub use self::parked::ParkedOverview;
+pub use self::parked::{Lacks, ParkedOverview, Provenance};
 pub use self::redacted::Redacted;
 use self::screen::Screened;
 use crate::keys::Verified;
@@ -82,8 +82,19 @@ impl Incoming {
 pub struct Saved {
     /// Its ID.
     pub id: EventId,
+    /// If not, it is parked, and has another ID under some versions that its room may have.
+    pub is_id_certain: bool,
     /// What its room made of it, or `None` if it is parked.
     pub inserted: Option<Inserted>,
+}
+
+/// How some events have come.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Arrival {
+    source: Source,
+    provenance: Provenance,
+    /// Whether somebody may have been told already that they are saved. It is too late to drop them then.
+    is_acknowledged: bool,
 }
 
 /// What became of each event of a submission, in order. An error with a retry hint is not final.
@@ -106,8 +117,8 @@ pub struct Intake {
     live: Arc<Semaphore>,
     bulk: Arc<Semaphore>,
     screening: Semaphore,
-    /// Held while parked events are released, so that no two tasks release the same ones.
-    releasing: tokio::sync::Mutex<()>,
+    /// Held while a room's parked events are released, so that no two tasks release the same ones.
+    releasing: parking_lot::Mutex<BTreeMap<RoomId, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl Intake {
@@ -122,7 +133,7 @@ impl Intake {
             live: Arc::new(Semaphore::new(settings.limits.intake_events as usize)),
             bulk: Arc::new(Semaphore::new(BULK_BATCHES_AT_ONCE)),
             screening: Semaphore::new(settings.thread_count()),
-            releasing: tokio::sync::Mutex::new(()),
+            releasing: Default::default(),
             parked: Parked::load(context.clone(), rooms.clone())?,
             redacted: Redacted::default(),
             has_room_list: Box::new(has_room_list),
@@ -152,6 +163,26 @@ impl Intake {
         priority: Priority,
         events: Vec<impl Into<Incoming>>,
     ) -> Result<Outcomes, JobError> {
+        self.submit_relayed(source, Provenance::default(), priority, events).await
+    }
+
+    /// Like [`submit`](Self::submit), for a replica that says where it has the events from.
+    pub async fn submit_relayed(
+        self: &Arc<Self>,
+        source: Source,
+        provenance: Provenance,
+        priority: Priority,
+        events: Vec<impl Into<Incoming>>,
+    ) -> Result<Outcomes, JobError> {
+        // A replica delivers in bulk only what it hands back.
+        let (provenance, is_acknowledged) = match source.sender() {
+            None => (Provenance::Operator, false),
+            Some(it) if self.settings().is_replica(&it.name) => {
+                (provenance, priority == Priority::Bulk)
+            }
+            Some(_) => (Provenance::Remote, false),
+        };
+        let arrival = Arrival { source: source.clone(), provenance, is_acknowledged };
         let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
         let weight = events.iter().map(Incoming::weight).sum();
         if let Source::Pushed(_) | Source::Gossiped(_) = &source {
@@ -161,13 +192,13 @@ impl Intake {
         let intake = self.clone();
         // The work goes on to its end even if the client hangs up.
         tokio::spawn(async move {
-            let screened = intake.screen(&source, priority, events.clone()).await?;
+            let screened = intake.screen(&arrival, priority, events.clone()).await?;
             if source == Source::Operator && priority == Priority::Live && events.len() > 1 {
                 intake.let_others_catch_up().await;
             }
             // From here on each room's own queue is the bound, so a stuck room holds up no other.
             drop(permit);
-            let outcomes = intake.take_in(source, priority, events, screened).await?;
+            let outcomes = intake.take_in(arrival, priority, events, screened).await?;
             outcomes.iter().for_each(|outcome| intake.count(outcome));
             Ok(outcomes)
         })
@@ -199,17 +230,19 @@ impl Intake {
 
     async fn take_in(
         self: &Arc<Self>,
-        source: Source,
+        arrival: Arrival,
         priority: Priority,
         events: Vec<Incoming>,
-        (screened, opened): (Vec<Screened>, bool),
+        (screened, opened): (Vec<Screened>, Vec<RoomId>),
     ) -> Result<Outcomes, JobError> {
+        let source = arrival.source.clone();
         let delivery = || Delivery::new(source.clone());
-        let (mut outcomes, unverified) = insert(delivery, priority, screened).await?;
+        let (mut outcomes, mut unverified) = insert(delivery, priority, screened).await?;
         let (mut indices, mut to_park, mut of_strangers) = (Vec::new(), Vec::new(), Vec::new());
-        // A replica delivers in bulk only what it hands back, which is too late to refuse.
-        let is_handed_back = priority == Priority::Bulk
-            && source.sender().is_some_and(|sender| self.settings().is_replica(&sender.name));
+        for (index, outcome) in outcomes.iter().enumerate().filter(|_| arrival.is_acknowledged) {
+            let keep = |error| self.with_verdict(&arrival, &events[index].json(), error);
+            unverified.extend(outcome.as_ref().err().and_then(keep).map(|it| (index, it)));
+        }
         for (index, it) in unverified {
             let checked = self.check_unverified(&source, priority, &it.event).await;
             let is_late_join = is_join(&it.event) && matches!(checked, Ok(Some(_)));
@@ -220,7 +253,7 @@ impl Intake {
                 }
                 Ok(Some((Role::InRoom, work))) => (Entitlement::Member, work),
                 Ok(Some((_, work))) => (Entitlement::Unknown, work),
-                Ok(None) if is_handed_back => (Entitlement::Saved, 0),
+                Ok(None) if arrival.is_acknowledged => (Entitlement::Saved, 0),
                 Ok(None) => (Entitlement::Unknown, 0),
                 Err(error) => {
                     outcomes[index] = Err(error);
@@ -247,12 +280,12 @@ impl Intake {
                 to_park.iter().filter(|_| source == Source::Operator).map(|it| &it.0.event);
             let posted = Vec::from_iter(posted.map(|it| (RoomId::from(it.room_id()), it.id())));
             let parked =
-                errors::blocking_job(move || intake.parked.park(&source, stranger, to_park));
+                errors::blocking_job(move || intake.parked.park(&arrival, stranger, to_park));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
             self.note_posted(&posted).await?;
         }
-        if opened {
-            self.release_parked().await?;
+        for room_id in &opened {
+            self.release_parked(room_id).await;
         }
         Ok(outcomes)
     }
@@ -265,7 +298,9 @@ impl Intake {
         join: (ParkedEvent, Bytes, Entitlement, u64),
     ) -> Result<JobError, JobError> {
         let (intake, source) = (self.clone(), Source::Gossiped(sender.clone()));
-        let park = move || intake.parked.park(&source, intake.remote_server(&source), vec![join]);
+        let stranger = self.remote_server(&source);
+        let arrival = Arrival { source, provenance: Provenance::Remote, is_acknowledged: false };
+        let park = move || intake.parked.park(&arrival, stranger, vec![join]);
         let refusal = errors::blocking_job(park).await?.into_iter().find_map(Result::err);
         Ok(refusal
             .unwrap_or_else(|| JobError::unavailable("the key of that join is not known yet")))
@@ -338,7 +373,7 @@ impl Intake {
 
 impl ParkedEvents for Intake {
     fn holds(&self, room_id: &RoomId, id: &EventId) -> bool {
-        self.parked.holds(room_id, id)
+        self.parked.is_waiting(room_id, id)
     }
 
     fn cites(&self, id: &EventId) -> bool {
@@ -346,7 +381,11 @@ impl ParkedEvents for Intake {
     }
 
     fn has_any(&self, room_id: &RoomId) -> bool {
-        !self.parked.of_room(room_id).is_empty()
+        self.parked.waiting_in(room_id) > 0
+    }
+
+    fn additions(&self) -> u64 {
+        self.parked.additions()
     }
 
     fn posted(&self, room_id: &RoomId, id: &EventId) -> Result<Option<Pdu>, JobError> {
@@ -377,16 +416,16 @@ async fn insert(
         outcomes.push(match screened {
             Screened::Refused(error) => Err(error),
             Screened::Park(it) => {
-                let id = it.event.id();
+                let saved = it.saved();
                 to_park.push((index, it));
-                Ok(Saved { id, inserted: None })
+                Ok(saved)
             }
             Screened::Ready(room, event) => {
                 let id = event.id();
                 let (_, ready) =
                     by_room.entry(room.room_id().into()).or_insert((room, Ready::new()));
                 ready.push_back((index, event));
-                Ok(Saved { id, inserted: None })
+                Ok(Saved { id, is_id_certain: true, inserted: None })
             }
         });
     }

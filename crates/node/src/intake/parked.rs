@@ -2,8 +2,13 @@
 //!
 //! They are in the server's records, under the hash of their bytes and not their ID: the signatures
 //! may be unchecked, and a bad copy must not take the place of a good one.
+//!
+//! What is made of an event before its room is held is provisional. An acknowledged one that is then
+//! refused stays here with its verdict.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+mod index;
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,25 +27,31 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
 use utoipa::ToSchema;
 
-use super::{Entitlement, Outcomes, Saved, Source};
+pub use self::index::{Awaits, Provenance};
+use self::index::{Entry, Index};
+use super::{Arrival, Entitlement, Outcomes, Saved};
 use crate::JobError;
 use crate::keys::{MissingKey, RoomKeys};
 use crate::rooms::{Context, Rooms};
 
 const TABLE: &str = "parked";
+const FULL: &str = "too many events are waiting for a key or a create event";
 
 pub(crate) type Name = [u8; 32];
 
-/// What has to arrive before an event is screened again.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Awaits {
-    Key(MissingKey),
-    Room(RoomId),
-}
-
 pub struct ParkedEvent {
     pub event: Pdu,
+    /// The IDs that it has instead, if its room turns out to be of another version.
+    pub other_ids: Vec<EventId>,
     pub awaits: Awaits,
+    /// What would do as well.
+    pub or_awaits: Vec<Awaits>,
+}
+
+impl ParkedEvent {
+    pub(super) fn saved(&self) -> Saved {
+        Saved { id: self.event.id(), is_id_certain: self.other_ids.is_empty(), inserted: None }
+    }
 }
 
 /// A parked event that a redaction could still erase.
@@ -55,7 +66,11 @@ pub(super) struct Unerased {
 pub struct Lacks {
     /// Ancestors that are not parked. The room may well hold them.
     pub events: Vec<EventId>,
+    /// The keys that the parked ones await.
     pub keys: BTreeSet<KeyName>,
+    /// The ancestors of which only a refused copy is here, each with the reason.
+    pub refused: BTreeMap<EventId, String>,
+    seen: HashSet<EventId>,
 }
 
 /// The events that are saved, but await a signing key or their room.
@@ -71,46 +86,6 @@ pub struct Parked {
     pub(super) added: Notify,
     /// Notified when a key may be wanted that was not wanted before.
     key_wanted: Notify,
-}
-
-#[derive(Default)]
-struct Index {
-    entries: BTreeMap<Name, Entry>,
-    by_id: HashMap<EventId, Vec<Name>>,
-    /// How often the entries cite each event.
-    citations: HashMap<EventId, usize>,
-    by_awaits: BTreeMap<(RoomId, Awaits), BTreeSet<Name>>,
-    /// The entries that count as work.
-    costly: BTreeSet<Name>,
-    trusted_bytes: usize,
-}
-
-/// On disk this is a line of JSON, with the event after it.
-#[derive(Clone, Serialize, Deserialize)]
-struct Entry {
-    id: EventId,
-    room_id: RoomId,
-    cited: Vec<EventId>,
-    awaits: Awaits,
-    /// Whether its room was there after its last release. Until then it awaits a key from our own
-    /// sources, and from then on the same key from the room's notaries.
-    #[serde(skip)]
-    has_room: bool,
-    /// Whether its room has gone on without it.
-    #[serde(skip)]
-    is_skipped: bool,
-    /// When it may be offered again, if its room could not take it yet.
-    #[serde(skip)]
-    retry: Option<(Time, Backoff)>,
-    /// Its sender's server, until it is erased.
-    #[serde(skip)]
-    origin: Option<ServerName>,
-    source: Source,
-    stranger: Option<ServerName>,
-    bytes: usize,
-    /// What it counts for as [`WaitingWork`], if a remote server has delivered it.
-    #[serde(default)]
-    work: u64,
 }
 
 /// The parked events of one room.
@@ -153,22 +128,26 @@ impl Parked {
     }
 
     /// Saves events, as far as their source's allowance goes. It blocks.
-    pub fn park(
+    pub(super) fn park(
         &self,
-        source: &Source,
+        Arrival { source, provenance, .. }: &Arrival,
         stranger: Option<Arc<str>>,
         events: Vec<(ParkedEvent, Bytes, Entitlement, u64)>,
     ) -> Result<Outcomes, JobError> {
         let outcomes = self.context.records.transact(|records| {
             let mut outcomes = Outcomes::new();
-            for (ParkedEvent { event, awaits }, json, claim, work) in events {
+            for (parked, json, claim, work) in events {
+                let saved = parked.saved();
+                let ParkedEvent { event, other_ids, awaits, or_awaits } = parked;
                 let (name, id) = (Name::from(Sha256::digest(&json)), event.id());
                 let entry = Entry {
                     id,
                     room_id: event.room_id().into(),
                     cited: [event.prev_events(), event.auth_events()].concat(),
                     awaits,
-                    has_room: false,
+                    or_awaits,
+                    other_ids,
+                    provenance: *provenance,
                     is_skipped: false,
                     retry: None,
                     origin: Some(event.origin().into()),
@@ -182,7 +161,11 @@ impl Parked {
                 let held = index.entries.get(&name);
                 // A replica that hands it back does not, or the stranger would regain its allowance.
                 let outranks = stranger.is_none() && !matches!(claim, Entitlement::Saved);
+                let is_posted = |it: &Entry| it.first_source() == Provenance::Operator;
+                let is_charged = held.is_some_and(|held| held.stranger.is_none());
+                let claim = if is_charged { Entitlement::Saved } else { claim };
                 let replaces = |held: &Entry| match held.is_acknowledged() {
+                    true if is_posted(&entry) && !is_posted(held) => true,
                     true => held.stranger.is_some() && outranks,
                     false => entry.is_acknowledged(),
                 };
@@ -190,8 +173,7 @@ impl Parked {
                     if !self.has_room_for_work(&index, &entry)
                         || !self.charge(&index, &entry, claim)
                     {
-                        let message = "too many events are waiting for a key or a create event";
-                        outcomes.push(Err(JobError::overloaded(message)));
+                        outcomes.push(Err(JobError::overloaded(FULL)));
                         continue;
                     }
                     let line = serde_json::to_vec(&entry)?;
@@ -199,15 +181,21 @@ impl Parked {
                     self.context.room_files.mark_parked(records, &entry.room_id)?;
                     self.forget(&mut index, &name);
                     self.want_key_of(&entry);
+                    index.additions += u64::from(entry.is_acknowledged());
                     index.insert(name, entry);
                 }
-                outcomes.push(Ok(Saved { id, inserted: None }));
+                outcomes.push(Ok(saved));
             }
             Ok(outcomes)
         });
         self.changed.notify_one();
         self.added.notify_one();
         outcomes
+    }
+
+    /// Whether an event was refused because no more can be parked.
+    pub fn is_full(error: &JobError) -> bool {
+        matches!(error, JobError::Overloaded { reason, .. } if reason == FULL)
     }
 
     fn has_room_for_work(&self, index: &Index, entry: &Entry) -> bool {
@@ -275,7 +263,13 @@ impl Parked {
         })
     }
 
-    /// The names of one room's events.
+    /// How many events of a room may yet enter it.
+    pub fn waiting_in(&self, room_id: &RoomId) -> usize {
+        let waits = |it: &&Entry| it.room_id == *room_id && it.verdict().is_none();
+        self.index.lock().entries.values().filter(waits).count()
+    }
+
+    /// The names of one room's events, also the refused ones.
     pub fn of_room(&self, room_id: &RoomId) -> Vec<Name> {
         let index = self.index.lock();
         index
@@ -300,27 +294,43 @@ impl Parked {
         }
     }
 
-    /// Notes what an event awaits after another screening, and says whether that has changed.
-    /// The disk keeps the old reason, which costs one more screening after a restart.
-    pub fn now_awaits(&self, name: Name, awaits: Awaits) -> bool {
+    /// Notes what another screening has made of an event. The disk keeps the old reason, which costs
+    /// one more screening after a restart.
+    pub(super) fn now_awaits(&self, name: Name, screened: ParkedEvent) {
+        let ParkedEvent { event, awaits, or_awaits, .. } = screened;
         let mut index = self.index.lock();
-        let Some(old) = index.remove(&name) else { return false };
-        let has_room = self.rooms.get(&old.room_id).is_some();
-        let has_changed = old.awaits != awaits || old.has_room != has_room;
-        let entry = Entry { awaits, has_room, ..old };
+        let Some(old) = index.remove(&name) else { return };
+        let is_unchanged = (&old.awaits, &old.or_awaits) == (&awaits, &or_awaits);
+        let other_ids = old.ids().filter(|id| *id != event.id()).collect();
+        let mut entry = Entry { id: event.id(), other_ids, awaits, or_awaits, ..old };
+        if entry.verdict().is_some() {
+            (entry.cited, entry.work) = (Vec::new(), 0);
+        }
+        entry.retry.take_if(|_| !is_unchanged);
         self.want_key_of(&entry);
         index.insert(name, entry);
-        has_changed
+        drop(index);
+        // What still awaits the very thing that has come would be released without a pause.
+        if is_unchanged {
+            self.put_off(name, JobError::unavailable("the event's key does not count for it"));
+        }
     }
 
     /// Leaves an event parked for a while, because its room cannot take it yet.
-    pub(super) fn put_off(&self, name: &Name) {
+    pub(super) fn put_off(&self, name: Name, error: JobError) {
         let mut index = self.index.lock();
-        let Some(entry) = index.entries.get_mut(name) else { return };
+        let Some(entry) = index.entries.get_mut(&name) else { return };
         let fresh = || Backoff::new(&Timers::DEFAULT.keys.key_search);
-        let mut backoff = entry.retry.take().map_or_else(fresh, |(_, backoff)| backoff);
-        entry.retry = Some((now().time + backoff.fail(&mut rand::rng()), backoff));
+        let mut backoff = entry.retry.take().map_or_else(fresh, |retry| retry.1);
+        entry.retry = Some(Box::new((now().time + backoff.fail(&mut rand::rng()), backoff, error)));
         self.changed.notify_one();
+    }
+
+    /// Why a room could not take one of its events when that was last tried.
+    pub fn hindrance(&self, room_id: &RoomId) -> Option<JobError> {
+        let index = self.index.lock();
+        let mut entries = index.entries.values().filter(|it| it.room_id == *room_id);
+        entries.find_map(|it| Some(it.retry.as_ref()?.2.clone()))
     }
 
     /// The first time after `after` at which an event that was [put off](Self::put_off) is due.
@@ -391,27 +401,53 @@ impl Parked {
         room.map_or_else(|| self.context.keys.own_sources(), |room| room.keys().clone())
     }
 
-    /// Up to `limit` events of one source, for which what they await has come.
-    pub fn due(&self, limit: usize) -> Option<(Source, Vec<Name>)> {
-        let index = self.index.lock();
-        let due = index.by_awaits.iter().filter(|((room_id, awaits), _)| match awaits {
+    fn has_come(&self, (room_id, awaits): &(RoomId, Awaits)) -> bool {
+        match awaits {
+            Awaits::Turn => true,
             Awaits::Key(key) => self.keys_of(room_id).has(key),
+            Awaits::AnyKey(server, known) => self.keys_of(room_id).count_of(server) != *known,
             Awaits::Room(_) => self.rooms.get(room_id).is_some(),
-        });
+            Awaits::OtherCopy(_) => false,
+        }
+    }
+
+    /// The rooms that have events which are [due](Self::due).
+    pub(super) fn rooms_due(&self) -> BTreeSet<RoomId> {
+        let mut rooms =
+            BTreeSet::from_iter(self.index.lock().by_awaits.keys().map(|it| it.0.clone()));
+        rooms.retain(|room_id| self.due(room_id, 1).is_some());
+        rooms
+    }
+
+    /// Up to `limit` events of a room that have arrived alike, and for which what they await has come.
+    pub(super) fn due(&self, room_id: &RoomId, limit: usize) -> Option<(Arrival, Vec<Name>)> {
+        let index = self.index.lock();
+        let from_room = index.by_awaits.range((room_id.clone(), Awaits::Turn)..);
+        let due = from_room.take_while(|it| it.0.0 == *room_id).filter(|it| self.has_come(it.0));
         let is_rested = |name: &&Name| index.entries[*name].retry_at() <= Some(now().time);
         let names = due.flat_map(|(_, names)| names).filter(is_rested);
-        let mut names: Vec<Name> = names.take(limit).copied().collect();
-        let source = index.entries[names.first()?].source.clone();
-        names.retain(|name| index.entries[name].source == source);
-        Some((source, names))
+        let names = BTreeSet::from_iter(names.take(limit).copied());
+        let arrival_of = |name: &Name| {
+            let entry = &index.entries[name];
+            let (source, provenance) = (entry.source.clone(), entry.first_source());
+            Arrival { source, provenance, is_acknowledged: entry.is_acknowledged() }
+        };
+        let arrival = arrival_of(names.first()?);
+        let names = names.into_iter().filter(|name| arrival_of(name) == arrival).collect();
+        Some((arrival, names))
+    }
+
+    /// A number that rises whenever an acknowledged event is parked.
+    pub(super) fn additions(&self) -> u64 {
+        self.index.lock().additions
     }
 
     /// The names, after `after`, of the events that somebody may have been told are saved.
-    pub fn acknowledged(&self, after: Option<Name>, limit: usize) -> Vec<Name> {
+    pub fn acknowledged(&self, after: Option<Name>, limit: usize) -> Vec<(Name, Provenance)> {
         let index = self.index.lock();
         let left =
             index.entries.iter().filter(|(name, it)| Some(**name) > after && it.is_acknowledged());
-        left.map(|(name, _)| *name).take(limit).collect()
+        left.map(|(name, it)| (*name, it.first_source())).take(limit).collect()
     }
 
     /// The events' JSON, or nothing in place of one that has gone. It blocks.
@@ -438,7 +474,8 @@ impl Parked {
         most_keys: usize,
     ) -> Vec<ParkedOverview> {
         let (index, mut rooms) = (self.index.lock(), BTreeMap::<_, ParkedOverview>::new());
-        for entry in index.entries.values().filter(|it| !it.is_skipped && wanted(&it.room_id)) {
+        let waiting = index.entries.values().filter(|it| !it.is_skipped && it.verdict().is_none());
+        for entry in waiting.filter(|it| wanted(&it.room_id)) {
             let room = rooms.entry(&entry.room_id).or_insert_with(|| ParkedOverview {
                 room_id: entry.room_id.clone(),
                 events: 0,
@@ -458,105 +495,49 @@ impl Parked {
         rooms.map(|(room_id, room)| ParkedOverview { room_id: room_id.into(), ..room }).collect()
     }
 
-    /// Whether an event of this room is parked.
+    /// Whether an event of this room is parked, if only with a verdict.
     pub fn holds(&self, room_id: &RoomId, id: &EventId) -> bool {
-        self.index.lock().entry(room_id, id).is_some()
+        self.index.lock().copies(room_id, id).next().is_some()
+    }
+
+    /// Whether a copy of an event is parked that may yet enter this room.
+    pub fn is_waiting(&self, room_id: &RoomId, id: &EventId) -> bool {
+        self.index.lock().copies(room_id, id).any(|(_, it)| it.verdict().is_none())
     }
 
     /// The copy of an event that the operator has posted. It blocks.
     pub(super) fn posted(&self, room_id: &RoomId, id: &EventId) -> Result<Option<Pdu>, JobError> {
-        let name = {
-            let index = self.index.lock();
-            let is_posted = |it: &Entry| it.room_id == *room_id && it.source == Source::Operator;
-            index
-                .by_id
-                .get(id)
-                .into_iter()
-                .flatten()
-                .copied()
-                .find(|name| is_posted(&index.entries[name]))
-        };
+        let is_posted =
+            |it: &Entry| it.first_source() == Provenance::Operator && it.verdict().is_none();
+        let name = self.index.lock().copies(room_id, id).find(|it| is_posted(it.1)).map(|it| it.0);
         let Some(name) = name else { return Ok(None) };
         let json = self.read(&[name])?.concat();
         let mut readings = RoomVersion::ALL.into_iter().flat_map(|it| Pdu::parse(&json, it));
         Ok(readings.find(|event| event.id() == *id))
     }
 
-    /// Follows events through the parked ones among them to what is not parked. It blocks.
-    pub fn lacks(&self, room_id: &RoomId, mut stack: Vec<EventId>) -> Lacks {
+    /// Follows events through the parked ones among them to what is not parked, and adds that to what
+    /// earlier calls have found. It blocks.
+    pub fn lacks(&self, room_id: &RoomId, mut stack: Vec<EventId>, mut lacks: Lacks) -> Lacks {
         let index = self.index.lock();
-        let (mut lacks, mut seen) = (Lacks::default(), HashSet::new());
         while let Some(id) = stack.pop() {
-            match index.entry(room_id, &id) {
-                _ if !seen.insert(id) => {}
+            let copy = index.copies(room_id, &id).min_by_key(|(_, it)| it.verdict().is_some());
+            match copy.map(|(_, entry)| (entry, entry.verdict())) {
+                _ if !lacks.seen.insert(id) => {}
                 None => lacks.events.push(id),
-                Some(entry) => {
-                    lacks.keys.extend(entry.awaits.key());
+                Some((_, Some(reason))) => {
+                    lacks.events.push(id);
+                    lacks.refused.insert(id, reason.into());
+                }
+                Some((entry, None)) => {
+                    let has_key = entry.retry.is_some()
+                        && self.has_come(&(room_id.clone(), entry.awaits.clone()));
+                    lacks.keys.extend(entry.awaits.key().filter(|_| !has_key));
                     stack.extend(&entry.cited);
                 }
             }
         }
         lacks
-    }
-}
-
-impl Entry {
-    /// What a replica delivers in any way may have been acknowledged there.
-    fn is_acknowledged(&self) -> bool {
-        self.stranger.is_none() || matches!(self.source, Source::Pushed(_))
-    }
-
-    fn retry_at(&self) -> Option<Time> {
-        self.retry.as_ref().map(|(at, _)| *at)
-    }
-}
-
-impl Awaits {
-    fn key(&self) -> Option<KeyName> {
-        match self {
-            Self::Key(key) => Some((key.server.to_string(), key.key_id.clone())),
-            Self::Room(_) => None,
-        }
-    }
-}
-
-impl Index {
-    fn entry(&self, room_id: &RoomId, id: &EventId) -> Option<&Entry> {
-        self.entries.get(self.by_id.get(id)?.first()?).filter(|entry| entry.room_id == *room_id)
-    }
-
-    fn insert(&mut self, name: Name, entry: Entry) {
-        self.by_id.entry(entry.id).or_default().push(name);
-        entry.cited.iter().for_each(|id| *self.citations.entry(*id).or_default() += 1);
-        self.by_awaits
-            .entry((entry.room_id.clone(), entry.awaits.clone()))
-            .or_default()
-            .insert(name);
-        self.trusted_bytes += if entry.stranger.is_none() { entry.bytes } else { 0 };
-        self.costly.extend((entry.work > 0).then_some(name));
-        self.entries.insert(name, entry);
-    }
-
-    fn remove(&mut self, name: &Name) -> Option<Entry> {
-        let entry = self.entries.remove(name)?;
-        self.costly.remove(name);
-        self.trusted_bytes -= if entry.stranger.is_none() { entry.bytes } else { 0 };
-        for id in &entry.cited {
-            let others = self.citations.remove(id).and_then(|count| count.checked_sub(1));
-            self.citations.extend(others.filter(|count| *count > 0).map(|count| (*id, count)));
-        }
-        let copies = self.by_id.get_mut(&entry.id)?;
-        copies.retain(|copy| copy != name);
-        if copies.is_empty() {
-            self.by_id.remove(&entry.id);
-        }
-        let awaits = (entry.room_id.clone(), entry.awaits.clone());
-        let alike = self.by_awaits.get_mut(&awaits)?;
-        alike.remove(name);
-        if alike.is_empty() {
-            self.by_awaits.remove(&awaits);
-        }
-        Some(entry)
     }
 }
 

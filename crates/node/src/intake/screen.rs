@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roomstate_event::{EventError, Pdu, RoomVersion, json};
-use roomstate_room::HistoryError;
+use roomstate_event::{EventError, EventId, Pdu, RoomId, RoomVersion, json};
+use roomstate_room::{HistoryError, begins_room};
 
 use super::parked::{Awaits, ParkedEvent};
-use super::{Incoming, Intake, Source, time_for_checks};
+use super::{Arrival, Incoming, Intake, Provenance, Source, time_for_checks};
 use crate::keys::{RoomKeys, Unverified, Verified};
+use crate::rooms::check_create;
 use crate::{JobError, Priority, RoomHandle, Standing, errors};
 
 /// Fewer events than this are not worth another thread.
@@ -22,24 +23,27 @@ pub(super) enum Screened {
     Refused(JobError),
 }
 
+/// An event, and the IDs that it has instead if its room is of another version.
+type Reading = (Pdu, Vec<EventId>);
+
 /// An event, its room if that is held, and the keys that count for it.
-type Unchecked = (Pdu, Option<RoomHandle>, RoomKeys);
+type Unchecked = (Reading, Option<RoomHandle>, RoomKeys);
 
 impl Intake {
-    /// Screens each event, after starting the rooms whose create events are among them. Also says
-    /// whether it started any.
+    /// Screens each event, after starting the rooms whose create events are among them. Also returns
+    /// those rooms.
     pub(super) async fn screen(
         self: &Arc<Self>,
-        source: &Source,
+        arrival: &Arrival,
         priority: Priority,
         events: Vec<Incoming>,
-    ) -> Result<(Vec<Screened>, bool), JobError> {
+    ) -> Result<(Vec<Screened>, Vec<RoomId>), JobError> {
         let share = events.len().div_ceil(self.settings().thread_count()).max(EVENTS_PER_THREAD);
         let creates: Vec<_> = events.iter().filter(|it| may_be_create(it)).cloned().collect();
-        let mut opened = false;
-        if !creates.is_empty() && self.remote_server(source).is_none() {
-            let (intake, source) = (self.clone(), source.clone());
-            opened = errors::blocking_job(move || intake.start_rooms(&source, &creates)).await?;
+        let mut opened = Vec::new();
+        if !creates.is_empty() && arrival.provenance != Provenance::Remote {
+            let (intake, arrival) = (self.clone(), arrival.clone());
+            opened = errors::blocking_job(move || intake.start_rooms(&arrival, &creates)).await?;
         }
         // Handing one small event to another thread costs more than screening it.
         if let [event] = &events[..]
@@ -47,43 +51,51 @@ impl Intake {
             && event.weight() == 1
             && let Ok(_turn) = self.screening.try_acquire()
         {
-            return Ok((vec![self.screen_one(source, event, priority)?], opened));
+            return Ok((vec![self.screen_one(arrival, event, priority)?], opened));
         }
         let shares = events.chunks(share).map(|share| {
-            let (intake, source, share) = (self.clone(), source.clone(), share.to_vec());
+            let (intake, arrival, share) = (self.clone(), arrival.clone(), share.to_vec());
             async move {
                 let _turn = match priority {
                     Priority::Join => None,
                     _ => Some(self.screening.acquire().await),
                 };
-                errors::blocking_job(move || intake.screen_all(&source, &share, priority)).await
+                errors::blocking_job(move || intake.screen_all(&arrival, &share, priority)).await
             }
         });
         let shares: Vec<Vec<_>> = futures::future::try_join_all(shares).await?;
         Ok((shares.into_iter().flatten().collect(), opened))
     }
 
-    fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, JobError> {
-        let mut opened = false;
+    fn start_rooms(
+        &self,
+        arrival: &Arrival,
+        candidates: &[Incoming],
+    ) -> Result<Vec<RoomId>, JobError> {
+        let mut opened = Vec::new();
+        let is_posted = arrival.provenance == Provenance::Operator;
         for candidate in candidates {
-            match self.screen_one(source, candidate, Priority::Bulk)? {
-                Screened::Park(ParkedEvent { event, awaits: Awaits::Room(_) })
-                    if crate::rooms::can_start_room(&event) =>
+            match self.screen_one(arrival, candidate, Priority::Bulk)? {
+                Screened::Park(ParkedEvent { event, awaits: Awaits::Room(room_id), .. })
+                    if is_first(&event) =>
                 {
                     // The room may be one that this server has lost.
                     let or_behind = |it| if (self.has_room_list)() { it } else { Standing::Behind };
-                    if *source == Source::Operator {
+                    if arrival.source == Source::Operator {
                         self.rooms.add_posted(event, or_behind(Standing::Current))?;
                     } else {
                         self.rooms.add_for_replica(event, or_behind(Standing::Joining))?;
+                        if is_posted {
+                            self.rooms.note_posted(&room_id)?;
+                        }
                     }
-                    opened = true;
+                    opened.push(room_id);
                 }
-                Screened::Ready(room, event)
-                    if *source == Source::Operator && event.id() == room.create().id() =>
-                {
+                Screened::Ready(room, event) if is_posted && event.id() == room.create().id() => {
                     self.rooms.note_posted(room.room_id())?;
-                    self.rooms.keep(room.room_id())?;
+                    if arrival.source == Source::Operator {
+                        self.rooms.keep(room.room_id())?;
+                    }
                 }
                 _ => {}
             }
@@ -93,11 +105,11 @@ impl Intake {
 
     fn screen_one(
         &self,
-        source: &Source,
+        arrival: &Arrival,
         incoming: &Incoming,
         priority: Priority,
     ) -> Result<Screened, JobError> {
-        Ok(self.screen_all(source, std::slice::from_ref(incoming), priority)?.remove(0))
+        Ok(self.screen_all(arrival, std::slice::from_ref(incoming), priority)?.remove(0))
     }
 
     /// Each room's signatures are checked in one batch.
@@ -106,29 +118,30 @@ impl Intake {
     /// checked, which is most of the cost, so that overload wastes little.
     fn screen_all(
         &self,
-        source: &Source,
+        arrival: &Arrival,
         events: &[Incoming],
         priority: Priority,
     ) -> Result<Vec<Screened>, JobError> {
         let (mut screened, mut batches) = (Vec::new(), BTreeMap::new());
         for (index, incoming) in events.iter().enumerate() {
-            match self.read(source, incoming, priority)? {
+            match self.read(arrival, incoming, priority)? {
                 Err(error) => screened.push((index, Screened::Refused(error))),
-                Ok((event, room, keys)) => {
+                Ok(((event, other_ids), room, keys)) => {
                     // The keys for a room that is not held may depend on the event.
                     let batch = room.as_ref().map(|it| it.create().id()).ok_or(index);
                     let (.., indices, events) =
                         batches.entry(batch).or_insert((room, keys, Vec::new(), Vec::new()));
-                    indices.push(index);
+                    indices.push((index, other_ids));
                     events.push(event);
                 }
             }
         }
         for (room, keys, indices, events) in batches.into_values() {
             let checked = keys.verify_all(&events).into_iter().zip(events);
-            let sorted = checked
-                .map(|(outcome, event)| self.sort(source, (event, room.clone(), &keys), outcome));
-            screened.extend(indices.into_iter().zip(sorted));
+            for ((index, other_ids), (outcome, event)) in indices.into_iter().zip(checked) {
+                let unchecked = ((event, other_ids), room.clone(), &keys);
+                screened.push((index, self.sort(arrival, unchecked, outcome)));
+            }
         }
         screened.sort_by_key(|(index, _)| *index);
         Ok(screened.into_iter().map(|(_, screened)| screened).collect())
@@ -137,16 +150,16 @@ impl Intake {
     /// All that comes before the check of an event's signatures. The inner error refuses the event.
     fn read(
         &self,
-        source: &Source,
+        arrival: &Arrival,
         incoming: &Incoming,
         priority: Priority,
     ) -> Result<Result<Unchecked, JobError>, JobError> {
         let parsed = match incoming {
-            Incoming::Parsed(event) => Ok(event.clone()),
+            Incoming::Parsed(event) => Ok((event.clone(), Vec::new())),
             Incoming::Json(json) => self.parse(json),
         };
-        let event = match parsed {
-            Ok(event) => event,
+        let (event, other_ids) = match parsed {
+            Ok(reading) => reading,
             Err(error) => return Ok(Err(error)),
         };
         if let Err(deleted) = self.rooms.require_not_deleted(&event.room_id().into()) {
@@ -158,29 +171,40 @@ impl Intake {
             .get(&event.room_id().into())
             .filter(|room| room.version() == event.version());
         if let Some(room) = room.as_ref().filter(|_| priority != Priority::Bulk) {
-            room.check_queue(priority, source.sender())?;
+            room.check_queue(priority, arrival.source.sender())?;
         }
         if event.is_too_redacted() {
             self.redacted.note_among(std::slice::from_ref(&event));
             return Ok(Err(JobError::invalid(HistoryError::NeedsWhole)));
         }
+        if room.is_none()
+            && is_first(&event)
+            && let Err(error) = check_create(&event)
+        {
+            return Ok(Err(error));
+        }
         let keys = match &room {
             Some(room) => room.keys().clone(),
             None => self.rooms.context().keys.for_unheld_room(&event),
         };
-        if let Err(error) = self.charge_for_signatures(source, &keys, &event) {
+        if let Err(error) = self.charge_for_signatures(&arrival.source, &keys, &event) {
             return Ok(Err(error));
         }
-        Ok(Ok((event, room, keys)))
+        Ok(Ok(((event, other_ids), room, keys)))
     }
 
     /// Where an event goes after the check of its signatures.
     fn sort(
         &self,
-        source: &Source,
-        (event, room, keys): (Pdu, Option<RoomHandle>, &RoomKeys),
+        arrival: &Arrival,
+        ((event, other_ids), room, keys): (Reading, Option<RoomHandle>, &RoomKeys),
         outcome: Result<Verified, Unverified>,
     ) -> Screened {
+        let (source, its_room) = (&arrival.source, || Awaits::Room(event.room_id().into()));
+        let mut or_awaits = Vec::from_iter(room.is_none().then(its_room));
+        // Which keys count for an event is for its room to say, unless it is the create event.
+        let is_too_early =
+            room.is_none() && arrival.provenance != Provenance::Remote && !is_first(&event);
         let awaits = match (outcome, room) {
             // Like Synapse, we drop it. It is still fetched if another event or resident has built on it.
             (Ok(event), _)
@@ -190,16 +214,29 @@ impl Intake {
                 return Screened::Refused(JobError::forbidden(reason));
             }
             (Ok(event), Some(room)) => return Screened::Ready(room, event),
-            (Ok(_), None) => Awaits::Room(event.room_id().into()),
-            (Err(Unverified::Lacking(key)), _) => Awaits::Key(key),
-            // Somebody has built on an event that we asked for, so it may be under another key with
-            // that ID.
+            (Ok(_), None) => its_room(),
+            (Err(Unverified::Lacking(key)), room) => {
+                let counted =
+                    room.map_or_else(|| self.rooms.context().keys.own_sources(), |_| keys.clone());
+                or_awaits.push(Awaits::AnyKey(key.server.clone(), counted.count_of(&key.server)));
+                // One of its keys may have come between the check and that count.
+                if keys.unknown_keys(vec![&event]).is_empty() && !is_first(&event) {
+                    or_awaits.push(Awaits::Turn);
+                }
+                Awaits::Key(key)
+            }
+            // It may be under another key with that ID. That is worth waiting for if it is acknowledged,
+            // or if we asked for it because somebody has built on it.
             (Err(error), _) => match keys.key_wanted_by(&error) {
-                Some(key) if matches!(source, Source::Fetched(_)) => Awaits::Key(key),
+                Some(_) if is_too_early => its_room(),
+                Some(key) if arrival.is_acknowledged || matches!(source, Source::Fetched(_)) => {
+                    Awaits::Key(key)
+                }
                 _ => return Screened::Refused(error.into()),
             },
         };
-        Screened::Park(ParkedEvent { event, awaits })
+        or_awaits.retain(|it| *it != awaits);
+        Screened::Park(ParkedEvent { event, other_ids, awaits, or_awaits })
     }
 
     fn is_pushed_by_remote(&self, source: &Source) -> bool {
@@ -222,8 +259,9 @@ impl Intake {
     }
 
     /// Without its room, an event may be of any version from 6 to 11. For most events all give the
-    /// same ID. Where they do not, they differ in what is signed, so the signature tells the ID.
-    fn parse(&self, json: &[u8]) -> Result<Pdu, JobError> {
+    /// same ID. Where they do not, they differ in what is signed, so the signature tells the ID, if its
+    /// key is known.
+    fn parse(&self, json: &[u8]) -> Result<Reading, JobError> {
         let versions = self.possible_versions(json).map_err(JobError::malformed)?;
         let mut readings: Vec<_> = versions.into_iter().map(|it| Pdu::parse(json, it)).collect();
         if readings.iter().any(Result::is_ok) {
@@ -232,18 +270,17 @@ impl Intake {
         let readings: Result<Vec<_>, _> = readings.into_iter().collect();
         let mut readings = readings.map_err(JobError::malformed)?;
         readings.dedup_by_key(|event| event.id());
-        if readings.len() > 1 {
-            readings.retain(|it| {
-                it.verify_signer(it.origin(), &self.rooms.context().keys.keyring().event_keys())
-                    .is_ok()
-            });
+        let is_signed = |it: &&Pdu| {
+            it.verify_signer(it.origin(), &self.rooms.context().keys.keyring().event_keys()).is_ok()
+        };
+        if readings.len() > 1
+            && let Some(signed) = readings.iter().rfind(is_signed)
+        {
+            return Ok((signed.clone(), Vec::new()));
         }
-        readings.pop().ok_or_else(|| {
-            JobError::invalid(
-                "the event's ID depends on its room's version, and no signature under a known key \
-                 tells which that is: send the create event first",
-            )
-        })
+        let event = readings.pop().ok_or_else(|| JobError::invalid("it is of no room version"))?;
+        let other_ids = readings.iter().map(Pdu::id).filter(|id| *id != event.id()).collect();
+        Ok((event, other_ids))
     }
 
     fn possible_versions(&self, event: &[u8]) -> Result<Vec<RoomVersion>, EventError> {
@@ -263,6 +300,11 @@ impl Intake {
         let is_hash = !room_id.ok_or(EventError::Missing("room_id"))?.contains(':');
         Ok(RoomVersion::ALL.into_iter().filter(|it| it.room_id_is_create_id() == is_hash).collect())
     }
+}
+
+/// Whether an event can only be in a room that it starts itself.
+fn is_first(event: &Pdu) -> bool {
+    begins_room(event) || EventId::from_room_id(event.room_id()) == Some(event.id())
 }
 
 /// A quick look, which errs towards yes: JSON can also spell the type with escapes.

@@ -1,6 +1,6 @@
 //! An event is acknowledged only once enough replicas have saved it too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use super::in_sync::SenderQuery;
 use super::past::{held_room, pull_until_resolved};
 use super::{Replicas, not_listed};
+use crate::intake::Provenance;
 use crate::{JobError, Priority, Source, errors};
 
 const PATH: &str = "/_roomstate/v1/copies";
@@ -35,6 +36,18 @@ impl Replicas {
     /// and together they are under 4 MiB.
     pub async fn save_copies(&self, events: &[Bytes]) -> Result<usize, JobError> {
         self.place(events, format!("{PATH}?with_past=false")).await
+    }
+
+    /// Like [`save_copies`](Self::save_copies), for events that may be parked. A create event among them
+    /// can then start its room at a replica only as it could here.
+    pub async fn save_copies_from(
+        &self,
+        provenance: Provenance,
+        events: &[Bytes],
+    ) -> Result<usize, JobError> {
+        let provenance =
+            serde_json::to_string(&provenance).map_err(JobError::internal)?.replace('"', "");
+        self.place(events, format!("{PATH}?with_past=false&provenance={provenance}")).await
     }
 
     /// Like [`save_copies`](Self::save_copies), for an event whose parents this server chose. Some
@@ -205,16 +218,21 @@ pub(super) async fn reclaim(replicas: &Replicas, replica: &ServerName) -> Result
         let request = replicas.0.client.get(replica, format!("{PATH}?after={}", escape(&cursor)));
         let request = request.lane(Lane::Bulk).max_response_bytes(MAX_PAGE_BYTES);
         let page: Page = request.send_insisting().await?.json().await?;
-        let events = Vec::from_iter(page.events.iter().map(|it| Bytes::from(it.get().to_owned())));
-        let outcomes = replicas
-            .host()
-            .submit_json(Source::Pushed(replica.into()), Priority::Bulk, events)
-            .await?;
-        // A refusal for good, as for a deleted room, is no reason to wait. Any other is.
-        if let Some(error) =
-            outcomes.into_iter().filter_map(Result::err).find(|it| it.retry_after().is_some())
-        {
-            return Err(error.into());
+        let mut alike = BTreeMap::<_, Vec<_>>::new();
+        for (index, event) in page.events.iter().enumerate() {
+            let provenance = page.provenances.get(index).copied().unwrap_or_default();
+            alike.entry(provenance).or_default().push(Bytes::from(event.get().to_owned()));
+        }
+        for (provenance, events) in alike {
+            let source = Source::Pushed(replica.into());
+            let outcomes =
+                replicas.host().submit_json(source, provenance, Priority::Bulk, events).await?;
+            // Only a deleted room's events are refused for good, which is no reason to wait.
+            if let Some(error) =
+                outcomes.into_iter().filter_map(Result::err).find(|it| it.retry_after().is_some())
+            {
+                return Err(error.into());
+            }
         }
         after = page.next.filter(|next| *next != cursor);
     }
@@ -235,6 +253,8 @@ struct CopyQuery {
     awaits_whole: bool,
     /// Our [ticket](super::fence) for the sender.
     ticket: Option<u32>,
+    #[serde(default)]
+    provenance: Provenance,
 }
 
 /// What the refusal of an old ticket says.
@@ -254,7 +274,7 @@ struct Receipt {
 /// Succeeds only if every event is durable here, and the sender could get it back.
 async fn save(
     State(replicas): State<Replicas>,
-    Query(CopyQuery { with_past, awaits_whole, ticket }): Query<CopyQuery>,
+    Query(CopyQuery { with_past, awaits_whole, ticket, provenance }): Query<CopyQuery>,
     Query(sender): Query<SenderQuery>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
@@ -278,7 +298,8 @@ async fn save(
         let message = "one of our two servers has started anew since";
         MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", message).with("ticket", ticket)
     })?;
-    let outcomes = replicas.host().submit_json(source, Priority::Live, events.clone()).await?;
+    let outcomes =
+        replicas.host().submit_json(source, provenance, Priority::Live, events.clone()).await?;
     drop(pass);
     let saved = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?;
     replicas.note_disk_change();
@@ -357,10 +378,13 @@ struct Cursor {
 }
 
 /// Some parked events.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Page {
     /// The events, as JSON.
     pub events: Vec<Raw>,
+    /// Who first delivered each of them.
+    #[serde(default)]
+    pub provenances: Vec<Provenance>,
     /// The `after` of the next page.
     pub next: Option<String>,
 }
@@ -372,7 +396,7 @@ async fn hand_back(
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     if !replicas.0.context.settings.is_replica(&request.origin) {
-        return Ok(Json(Page { events: Vec::new(), next: None }));
+        return Ok(Json(Page::default()));
     }
     errors::blocking(move || Ok(Json(replicas.host().acknowledged_parked(&after)?))).await
 }

@@ -336,12 +336,10 @@ async fn hold_rooms_of(
             read_page(replicas, replica, seen, "").await?;
         }
         // The keys of the rooms' create events come first, and so does which rooms were deleted.
-        let records = super::records::take_all(replicas, replica);
-        futures::future::try_join(records, copies::reclaim(replicas, replica)).await?;
+        super::records::take_all(replicas, replica).await?;
     } else {
         super::records::take_missing_keys(replicas, replica).await?;
     }
-    // The pages come last, because they tell whether the run is still the same.
     let (mut after, mut version, mut is_whole) = (String::new(), None, true);
     let mut lists_deleted_room = false;
     loop {
@@ -359,8 +357,13 @@ async fn hold_rooms_of(
         if !is_whole && standing == Standing::Behind {
             return Err(lacks_key(replica));
         }
-        if page.version != seen && seen != UNSEEN {
+        // The rooms come first, so that no parked create event starts one of them otherwise.
+        if page.version != seen || seen == UNSEEN {
             copies::reclaim(replicas, replica).await?;
+        }
+        // A page comes last, because it tells whether the run is still the same.
+        if seen == UNSEEN {
+            read_page(replicas, replica, page.version, "").await?;
         }
         if let Some(generation) = page.own_generation {
             replicas.0.generations.keep_first(replica.clone(), generation).await?;
@@ -503,6 +506,7 @@ async fn serve_rooms(
         (page.run, page.replicas) =
             (replicas.0.syncing.runs.own, replicas.0.agreement.list.clone());
         (page.run, Vec::from_iter(rooms.iter().map(|it| it.room_id()))).hash(&mut hasher);
+        replicas.0.context.parked().map(|it| it.additions()).hash(&mut hasher);
         page.version = hasher.finish();
         page.has_lost = replicas.0.context.losses.may_lack_anything();
         page.own_loss = generations.own_loss_for(&origin).await?;

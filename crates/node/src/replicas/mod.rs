@@ -36,6 +36,7 @@ use self::agreement::Agreement;
 use self::fence::Fence;
 use self::generations::Generations;
 use self::in_sync::StoredInSync;
+use crate::intake::Provenance;
 use crate::rooms::{Context, Rooms};
 use crate::sync::Syncing;
 use crate::{JobError, Outcomes, Priority, Source, Standing};
@@ -78,6 +79,7 @@ pub trait Host: Send + Sync + 'static {
     fn submit_json(
         &self,
         source: Source,
+        provenance: Provenance,
         priority: Priority,
         events: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>>;

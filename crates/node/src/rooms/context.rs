@@ -24,6 +24,8 @@ const DOCUMENT_TIME: Duration = Duration::from_micros(100);
 
 /// What rooms need to know of the events that are saved outside them.
 pub(crate) trait ParkedEvents: Send + Sync {
+    /// A number that rises whenever an acknowledged event is parked.
+    fn additions(&self) -> u64;
     fn holds(&self, room_id: &RoomId, id: &EventId) -> bool;
     fn cites(&self, id: &EventId) -> bool;
     fn has_any(&self, room_id: &RoomId) -> bool;

@@ -424,12 +424,19 @@ impl Rooms {
 /// In versions 6 to 10 its ID and signatures hold under any of them, so whoever has told us the
 /// version could otherwise choose the rules.
 pub fn can_start_room(event: &Pdu) -> bool {
-    if RoomVersion::declared_in(event.content()) != Ok(event.version())
-        || event.check_size().is_err()
-    {
-        return false;
+    check_create(event).is_ok()
+}
+
+/// Says why an event [cannot start a room](can_start_room).
+pub(crate) fn check_create(event: &Pdu) -> Result<(), JobError> {
+    let invalid = || JobError::invalid("that is not a valid create event");
+    if RoomVersion::declared_in(event.content()) != Ok(event.version()) {
+        return Err(invalid());
     }
+    event.check_size().map_err(JobError::invalid)?;
     let answer =
         Room::create(event.clone(), MemoryLog::default()).and_then(|mut it| it.answer(&event.id()));
-    matches!(answer, Ok(Answer::Resolved(resolved)) if resolved.verdict.is_ok())
+    let Ok(Answer::Resolved(resolved)) = answer else { return Err(invalid()) };
+    let rejected = |rule| JobError::invalid(format!("the rules reject this create event: {rule}"));
+    resolved.verdict.map_err(rejected)
 }

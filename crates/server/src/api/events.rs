@@ -9,7 +9,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_node::intake::Parked;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Saved};
 use roomstate_room::{Hash, Position};
 use roomstate_store::import::mark_reach;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ pub(super) struct Acknowledgement {
     /// The events that are now durable, in the order of their lines.
     #[schema(value_type = Vec<String>)]
     saved: Vec<EventId>,
+    /// The lines that are durable too, but whose IDs only their room's create event or their key will tell.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    saved_without_id: Vec<u64>,
     refused: Vec<Refused>,
     /// How many replicas have saved each of them too. They survive the loss of that many disks.
     copies: usize,
@@ -82,9 +86,13 @@ pub(super) async fn save(
     State(server): State<Arc<Server>>,
     body: Body,
 ) -> Result<Json<Acknowledgement>, MatrixError> {
-    let mut saved = Vec::new();
-    let (refused, copies) = acknowledge(&server, body, Priority::Live, |id| saved.push(id)).await?;
-    Ok(Json(Acknowledgement { saved, refused, copies }))
+    let (mut saved, mut saved_without_id) = (Vec::new(), Vec::new());
+    let list = |line, event: Saved| match event.is_id_certain {
+        true => saved.push(event.id),
+        false => saved_without_id.push(line),
+    };
+    let (refused, copies) = acknowledge(&server, body, Priority::Live, list).await?;
+    Ok(Json(Acknowledgement { saved, saved_without_id, refused, copies }))
 }
 
 /// Import a file of events
@@ -102,7 +110,7 @@ pub(super) async fn import(
     body: Body,
 ) -> Result<Json<Imported>, MatrixError> {
     let mut saved = 0;
-    let (refused, copies) = acknowledge(&server, body, Priority::Bulk, |_| saved += 1).await?;
+    let (refused, copies) = acknowledge(&server, body, Priority::Bulk, |_, _| saved += 1).await?;
     Ok(Json(Imported { saved, refused, copies }))
 }
 
@@ -111,20 +119,28 @@ async fn acknowledge(
     server: &Arc<Server>,
     body: Body,
     mut priority: Priority,
-    mut on_saved: impl FnMut(EventId),
+    mut on_saved: impl FnMut(u64, Saved),
 ) -> Result<(Vec<Refused>, usize), MatrixError> {
     let (mut lines, mut refused) = (Lines::new(body), Vec::new());
     let mut fewest_copies = server.replicas().required_copies();
+    let mut unparked = None;
     while let Some(batch) = lines.next_batch().await? {
         let too_long = |&line| Refused { line, error: "the line is too long for an event".into() };
         refused.extend(batch.overlong.iter().map(too_long));
-        let (outcomes, copies) = server.write_batches.save(priority, batch.lines).await?;
+        let (outcomes, copies) = match server.write_batches.save(priority, batch.lines).await {
+            // A later line may be the create event that frees the space, so that a retry gets further.
+            Err(error) if Parked::is_full(&error) => {
+                unparked = Some(error);
+                Default::default()
+            }
+            saved => saved?,
+        };
         if outcomes.iter().any(Result::is_ok) {
             fewest_copies = fewest_copies.min(copies);
         }
         for (line, outcome) in batch.numbers.into_iter().zip(outcomes) {
             match outcome {
-                Ok(event) => on_saved(event.id),
+                Ok(event) => on_saved(line, event),
                 Err(error) => {
                     refused.push(Refused { line, error: MatrixError::from(error).message })
                 }
@@ -137,7 +153,7 @@ async fn acknowledge(
         priority = Priority::Bulk;
     }
     refused.sort_by_key(|refused| refused.line);
-    Ok((refused, fewest_copies))
+    unparked.map_or(Ok((refused, fewest_copies)), |error| Err(error.into()))
 }
 
 /// Export a room
@@ -162,7 +178,7 @@ pub(super) async fn export(
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
-    let unresolved = || server.intake().parked.of_room(&room_id).len() + room.summary().waiting;
+    let unresolved = || server.intake().parked.waiting_in(&room_id) + room.summary().waiting;
     let waiting = unresolved();
     let extent = |room: &mut LiveRoom| {
         let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();

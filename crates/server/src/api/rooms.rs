@@ -179,7 +179,7 @@ pub(super) async fn list(
         // The script that moves a server's rooms goes by these counts.
         let waiting = waiting + skipped;
         let parked = match has_assumptions {
-            true => server.intake().parked.of_room(room.room_id()).len(),
+            true => server.intake().parked.waiting_in(room.room_id()),
             false => parked,
         };
         let (room_id, room_version) = (room.room_id().into(), room.version());

@@ -1,5 +1,6 @@
 //! The answer for an event whose ancestors have not all come.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::rejection::RawPathParamsRejection;
@@ -9,6 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{KeyName, MatrixError};
+use roomstate_node::intake::Lacks;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
 use roomstate_room::Answer;
 use roomstate_room::assumed::Subject;
@@ -35,6 +37,8 @@ pub(super) struct NotYetResolvable {
     missing_keys: Vec<Vec<String>>,
     /// The missing events of which a redacted copy has lately come, where only a whole one counts.
     only_redacted: Option<Vec<String>>,
+    /// The missing events of which a copy was saved before it could be judged, and why that is of no use.
+    refused: Option<BTreeMap<String, String>>,
 }
 
 /// 409. It is an answer, and has the fields of an error as well, for clients that expect those.
@@ -71,9 +75,12 @@ pub(super) async fn once_resolved<T: Send + 'static>(
             return Ok(Err(answer));
         }
         // All that it lacks may have been acknowledged, and be on its way into the room.
-        server.intake().release_parked().await?;
+        server.intake().release_parked(room_id).await;
     }
-    Err(errors::unavailable("the event's ancestors are arriving"))
+    Err(errors::unavailable(match server.intake().parked.hindrance(room_id) {
+        Some(error) => format!("the room cannot take its parked events yet: {error}"),
+        None => "the event's ancestors are arriving".into(),
+    }))
 }
 
 /// Runs a look-up that sees only what is in a room. If that lacks one of the events which it names,
@@ -189,39 +196,52 @@ async fn explain_wait(
     server: &Server,
     room_id: RoomId,
     id: EventId,
-    waits_for: Vec<EventId>,
+    mut waits_for: Vec<EventId>,
 ) -> Result<Option<MatrixError>, MatrixError> {
-    let (intake, parked_for) = (server.intake().clone(), room_id.clone());
-    let asked = waits_for.clone();
-    let lacks = errors::blocking(move || Ok(intake.parked.lacks(&parked_for, asked))).await?;
-    let mut missing = lacks.events;
-    if let Some(room) = server.rooms.get(&room_id) {
+    let (mut lacks, mut missing) = (Lacks::default(), BTreeSet::new());
+    // Parked events and those that wait in the room can follow each other in turn.
+    while !waits_for.is_empty() && missing.len() < MAX_MISSING {
+        let (intake, parked_for, asked) =
+            (server.intake().clone(), room_id.clone(), waits_for.clone());
+        lacks =
+            errors::blocking(move || Ok(intake.parked.lacks(&parked_for, asked, lacks))).await?;
+        let unparked = std::mem::take(&mut lacks.events);
+        let Some(room) = server.rooms.get(&room_id) else {
+            missing.extend(unparked);
+            break;
+        };
+        let intake = server.intake().clone();
         let job = move |room: &mut LiveRoom| {
             let has_come = |id: &EventId| room.holds(id) && !room.is_outlier(id);
             if waits_for.iter().any(has_come) {
                 return Ok(None);
             }
             let mut absent = Vec::new();
-            for id in missing {
+            for id in unparked {
                 match room.answer(&id)? {
                     Answer::Resolved(_) | Answer::Assumed => {}
                     Answer::Waiting { missing } => absent.extend(missing),
                     Answer::Unknown => absent.push(id),
                 }
             }
-            Ok(Some(absent))
+            let is_parked = |id: &EventId| intake.parked.is_waiting(room.room_id(), id);
+            Ok(Some(absent.into_iter().partition::<Vec<_>, _>(is_parked)))
         };
-        let Some(absent) = room.run(Priority::Live, job).await? else { return Ok(None) };
-        missing = absent;
+        let Some((parked, absent)) = room.run(Priority::Live, job).await? else { return Ok(None) };
+        missing.extend(absent);
+        waits_for = parked;
     }
-    missing.sort_unstable();
-    missing.dedup();
-    missing.truncate(MAX_MISSING);
+    let missing = Vec::from_iter(missing.into_iter().take(MAX_MISSING));
     let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
-    let is_stale = missing.is_empty() && keys.is_empty() || server.intake().has_parked_due();
+    let is_stale =
+        missing.is_empty() && keys.is_empty() || server.intake().has_parked_due(&room_id);
     let mut answer = not_yet_resolvable(&id, &missing, &keys);
     if let redacted @ [_, ..] = &server.intake().redacted.among(&missing)[..] {
         answer = answer.with("only_redacted", json!(redacted));
+    }
+    lacks.refused.retain(|id, _| missing.contains(id));
+    if !lacks.refused.is_empty() {
+        answer = answer.with("refused", json!(lacks.refused));
     }
     Ok((!is_stale).then_some(answer))
 }

@@ -14,6 +14,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod damage;
 mod exported;
 mod lines;
 mod other_formats;
@@ -24,10 +25,8 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError, json};
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError};
 use roomstate_room::{Answer, HistoryError, Log, Reach, Room, RoomError, begins_room};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 
 pub use exported::{mark_reach, parse_exported};
 pub use lines::EventsFile;
@@ -211,7 +210,11 @@ impl<'a> Import<'a> {
             let redaction = checked.as_ref().ok().filter(|(it, _)| it.redacts().is_some());
             let marked =
                 redaction.and_then(|(it, _)| Some((it.id(), exported::marked_reach(line)?)));
-            (checked.is_err() && is_damaged(line), marked, checked)
+            let hides_event = |error: &LineError| {
+                damage::is_damaged(line)
+                    || damage::is_altered(line, error, &subject.room_id, self.keys)
+            };
+            (checked.as_ref().is_err_and(hides_event), marked, checked)
         };
         let mut reaches = HashMap::new();
         file.for_each_line(self.threads, check, |place, (is_damaged, marked, checked)| {
@@ -310,25 +313,6 @@ impl<L: Log> Imported<L> {
     /// How many events are not resolved, the unreadable ones among them.
     pub fn unresolved_len(&self) -> usize {
         self.unresolved().len() + self.unreadable
-    }
-}
-
-/// Whether a line that is no usable event may hide some. It begins like one, or with the zeros that
-/// a crash leaves, and is no JSON as far as it was read. Or it is a list or a response with events
-/// inside, the rest of an event whose beginning is spoilt, or no text at all. An invalid event is
-/// JSON, and nothing is missing without it.
-fn is_damaged(line: &[u8]) -> bool {
-    #[derive(Deserialize)]
-    struct Event {
-        #[serde(rename = "sender")]
-        _sender: IgnoredAny,
-    }
-    let is_json = |text| serde_json::from_str::<IgnoredAny>(text).is_ok();
-    let has_sender = || String::from_utf8_lossy(line).contains(r#""sender""#);
-    match line.trim_ascii_start().first() {
-        Some(b'{' | 0) if !str::from_utf8(line).is_ok_and(is_json) => true,
-        Some(b'{') => json::from_slice::<Event>(line).is_err() && has_sender(),
-        _ => has_sender() || line.trim_ascii_end().ends_with(b"}") || str::from_utf8(line).is_err(),
     }
 }
 

@@ -193,6 +193,11 @@ impl RoomKeys {
         self.with_keys(|keys| key.may_be_in(keys))
     }
 
+    /// How many keys of a server are known.
+    pub(crate) fn count_of(&self, server: &str) -> usize {
+        self.with_keys(|keys| keys.count_of(server))
+    }
+
     /// A copy of all keys under which the room's events count, for work that takes long. They must
     /// never authenticate a request or a witness.
     pub fn event_keys(&self) -> Arc<Keys> {
