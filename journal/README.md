@@ -193,9 +193,26 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A parked room was whole nowhere](bugs/a-parked-room-was-whole-nowhere.md).
 - [A refill dropped a parked event of an older room](bugs/a-refill-dropped-a-parked-event-of-an-older-room.md).
 - [A guessed room version dropped a saved event](bugs/a-guessed-room-version-dropped-a-saved-event.md).
+- [A decline reached nobody, and new invites then reached nobody either](bugs/a-decline-reached-nobody.md).
+- [One deleted alias blocked every change of a room's addresses](bugs/a-deleted-alias-blocked-a-room-s-addresses.md).
+- [A new display name got 200, and never reached a room that was briefly out of reach](bugs/a-display-name-never-reached-a-room.md).
+- [The name of a user of the local API could be registered, which took over its rooms](bugs/a-forgotten-user-s-name-could-be-registered.md).
+- [A removed server could ask about events after its removal](bugs/a-removed-server-could-ask-about-later-events.md).
+- [The renewal of a moderator's bans undid acknowledged unbans](bugs/a-renewal-undid-an-unban.md).
+- [An alias named only its own server](bugs/an-alias-named-only-its-own-server.md).
+- [An invite that had ended stayed in `/sync`](bugs/an-ended-invite-stayed-in-the-sync.md).
+- [An invite that was answered at once got 403, or its decline was lost](bugs/an-invite-could-not-be-answered-at-once.md).
+- [Synapse's "too many requests" reached the client as 502](bugs/another-server-s-rate-limit-became-502.md).
+- [A client's join got round `fetched_events`](bugs/clients-got-round-the-limit-on-fetching.md).
+- [Each retry of a refused `createRoom` made another room](bugs/each-retry-of-a-creation-made-a-room.md).
+- [Joins at the same time took all places for rooms, the operator's too](bugs/joins-at-once-took-all-places.md).
+- [Newer power levels ended the renewal of a demoted moderator's bans](bugs/newer-power-levels-ended-a-renewal.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
+- [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).
+- [Rooms with hidden history were never unloaded](bugs/rooms-with-hidden-history-stayed-loaded.md).
 - [The contact counted as a witness that an event is redacted](bugs/the-contact-witnessed-its-own-redaction.md).
+- [A server was never told that its invite had been taken back](bugs/the-end-of-an-invite-was-never-told.md).
 - [A verified join put redacted content into Synapse](bugs/the-module-put-redacted-content-into-synapse.md).
 - [The module said "verified" before it had checked the members](bugs/the-module-said-verified-before-the-members.md).
 - [The proof of a purged room kept a later join partial](bugs/an-old-proof-kept-a-later-join-partial.md).
@@ -731,6 +748,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The promise check blamed a certificate that it verified without the room's create event](bugs/the-promise-check-names-no-create-event.md).
 - [The promise check blamed `messages` for the time that its own hashing took](bugs/the-promise-check-timed-its-own-hashing.md).
 - [The replica of a server whose join had lost said that it had caught up](bugs/the-replica-of-a-denied-server-was-caught-up.md).
+- [After a crash, the retry of a harmless message got 403 for good](bugs/the-retry-of-a-message-was-refused-after-a-crash.md).
 - [The retry of a room's creation gave it a name](bugs/the-retry-of-a-room-renamed-it.md).
 - [The retry of a superseded kick lifted the ban](bugs/the-retry-of-a-superseded-kick-lifted-the-ban.md).
 - [The guide's upgrade by export dropped events that waited for their create event](bugs/the-upgrade-by-export-dropped-parked-events.md).
@@ -744,5 +762,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Two slow readers kept every Matrix server from reading the state of any room](bugs/two-slow-readers-took-the-state-from-all.md).
 - [Answers that a stranger did not read took memory without a bound](bugs/unread-answers-filled-the-memory.md).
 - [Parents that are never used put off a due merge, so banning a moderator undoes its ban](bugs/unused-parents-use-up-a-due-merge.md).
+- [Invites were signed that nobody could accept or decline](bugs/useless-invites-were-signed.md).
+- [A membership with `via` got round the policy server](bugs/via-got-round-the-policy-server.md).
+- [Clients that waited in `/sync` kept all others from sending](bugs/waiting-syncs-took-every-connection.md).
 - [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).
 - [After many knocks, witnesses disagreed about a kicked user's messages, and a member's gap stayed open](bugs/witnesses-disagreed-about-a-long-line-of-knocks.md).

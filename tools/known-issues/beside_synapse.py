@@ -244,6 +244,7 @@ def assumed_state_ids_are_labelled():
         require(reply.status == 409 and reply.json.get("status") == "assumed", f"the assumed state is given as {reply}")
 
 
+@must_hold
 def listed_invite_can_be_accepted():
     """Synapse cannot reach A for 7 seconds. Then it invites a second user of A, who accepts. In the control A stays in reach."""
     with set_up():
@@ -259,6 +260,7 @@ def listed_invite_can_be_accepted():
     require(reply.status == 200, f"accepting a listed invite gets {reply}")
 
 
+@must_hold
 def ended_invite_keeps_its_place_in_the_queue():
     """While Synapse is paused, A's user sends 30 messages and takes back an invite of a Synapse user. In the control it sends a 31st."""
     with set_up():
@@ -414,6 +416,7 @@ def auto_join_follows_a_corrected_upgrade():
     require(within(60, lambda: ("m.room.member", f"@roomstate:{server.name}") in home.entries(new)), "after 60 s it has not joined the new room")
 
 
+@must_hold
 def synapse_learns_that_its_invite_has_ended():
     """While Synapse is down, A's user takes back the invite of its only user, and A is restarted. In the control A is not."""
     with set_up():

@@ -140,6 +140,7 @@ def banned_user_reads_nothing_after_a_second_ban_arrives():
     require(not read and not eve.sees(room, secrets[-1]), f"the banned user reads {len(read)} of the 5 messages from after its ban")
 
 
+@must_hold
 def name_in_a_forgotten_join_is_not_given_away():
     """A user of the local API is in a private room, and the operator forgets that join, which is no leave.
     Somebody then registers that name. In the control the join is kept."""
@@ -206,6 +207,7 @@ def replica_with_an_empty_disk_denies_no_member_room():
     throughout(10, check)
 
 
+@must_hold
 def invite_can_be_answered_as_soon_as_it_is_shown():
     """A bot answers each invite as soon as its sync shows it, on a server that is already in the room. In the control it waits two seconds."""
     with set_up():
@@ -357,6 +359,7 @@ def user_is_not_refused_after_its_join_got_200():
     require(not refused, f"the join got 200, and {', '.join(refused)}")
 
 
+@must_hold
 def joins_at_once_leave_the_operator_s_places():
     """Three users join ten rooms each, on a server with 20 places. In the control they join one room after the other."""
     with set_up():
@@ -393,6 +396,7 @@ def restored_member_knows_its_further_users():
     eventually(10, check)
 
 
+@must_hold
 def invite_that_has_ended_leaves_the_sync():
     """A moderator on a third server bans an invited user. In the control the inviter does."""
     with set_up():
@@ -431,6 +435,7 @@ def redaction_of_an_invite_reaches_the_clients():
     require(is_told, f"the redaction got 200, but no sync has it, and asking for it gets {ada.ask_in(room, 'GET', 'event/' + escape(reply.json['event_id']))}")
 
 
+@must_hold
 def repeated_creation_makes_one_room():
     """CreateRoom gets 429 while the other replica is down, and says to repeat it. In the control that replica stays up."""
     with set_up():
@@ -647,6 +652,7 @@ def unread_syncs_take_little_memory():
     throughout(1 if CONTROL else 40, check)
 
 
+@must_hold
 def join_beside_a_failing_one_is_held_to_the_limit():
     """One user's join waits for a silent contact, and a second user asks meanwhile. The room is over `fetched_events`.
     In the control the second user asks alone."""
@@ -760,6 +766,7 @@ def filtered_pages_do_not_stop_the_room():
     throughout(15, check)
 
 
+@must_hold
 def new_display_name_reaches_a_room_after_a_cut():
     """A user changes its name while its member server has been cut off for a few seconds. In the control it is not."""
     with set_up():

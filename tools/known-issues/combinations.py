@@ -307,6 +307,7 @@ def lost_room_holds_up_no_other():
     require_ban_to_arrive(home, server, *reversed(rooms))
 
 
+@must_hold
 def via_does_not_get_round_the_policy_server():
     """The policy server refuses a display name. The user asks again with `via`. In the control it asks again without."""
     with set_up():
@@ -337,6 +338,7 @@ def overtaken_event_is_not_sent_unsigned():
     require(b"ed25519:policy_server" in event.body, "the message got 200, and was sent without the policy server's signature")
 
 
+@must_hold
 def renewal_outlasts_newer_power_levels():
     """While A's replica is down, a moderator with 200 bans is demoted, and then another level is changed. Both get 429. The replica comes
     back, and the second request is repeated. In the control the second request equals the first."""
@@ -430,6 +432,7 @@ def creator_can_accept_an_invite():
     require(reply.status == 200, f"accepting the invite gets {reply}")
 
 
+@must_hold
 def decline_reaches_a_server_that_has_stayed():
     """C has left a room. B's user invites C's and leaves too, while A stays. C's user declines. In the control B stays."""
     with set_up():
@@ -445,6 +448,7 @@ def decline_reaches_a_server_that_has_stayed():
     require(within(10, lambda: a.membership(room, c.user) == "leave"), f"the decline gets {reply}, and the user stays invited")
 
 
+@must_hold
 def client_s_declined_invite_stays_declined():
     """A client declines an invite whose inviter has left. Another user of its server then joins. In the control the inviter stays."""
     with set_up():

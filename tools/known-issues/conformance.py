@@ -104,6 +104,7 @@ def declined_invite_ends_for_the_client():
     eventually(15, check)
 
 
+@must_hold
 def alias_outlasts_its_server_s_users():
     """A room's founder leaves, and the room goes on elsewhere. A newcomer joins by its alias. In the control the founder stays."""
     with set_up():
@@ -157,6 +158,7 @@ def room_without_a_name_has_heroes():
     require(heroes == [[bob.id]] * 2, f"the heroes are {heroes[0]} without a name, and {heroes[1]} after the leave")
 
 
+@must_hold
 def dead_alias_blocks_no_change():
     """A user deletes its alias, which the room lists. The owner then changes only the main alias. In the control nothing is deleted."""
     with set_up():
@@ -174,6 +176,7 @@ def dead_alias_blocks_no_change():
     require(reply.status == 200, f"the change gets {reply}")
 
 
+@must_hold
 def synapse_s_rate_limit_is_a_wait():
     """A user invites one user of a Synapse with default limits to seven rooms. In the control that Synapse has no limit."""
     with set_up():

@@ -70,6 +70,7 @@ def crowd_of_clients_stops_no_server():
     require_running(server)
 
 
+@must_hold
 def long_polls_of_clients_block_no_send():
     """4,096 clients wait in `/sync`, on connections that they keep. Another user's message is still answered.
 
@@ -116,6 +117,7 @@ def long_polls_cut_no_backup():
     require(status == 200 and is_whole, f"the backup gets {status}, and is cut off after {count / 1e6:.1f} MB")
 
 
+@must_hold
 def rooms_with_hidden_history_are_unloaded():
     """A server with 1,024 descriptors joins 220 rooms, in each of which the history visibility hides one earlier
     message from it. It unloads them like any others. In the control the history is shared."""
@@ -134,6 +136,7 @@ def rooms_with_hidden_history_are_unloaded():
                           f"and a new room gets {reply}")
 
 
+@must_hold
 def invite_is_taken_back_although_the_client_hangs_up():
     """A client loses its connection while it takes an invite back, and repeats the request. The invited server is told."""
     with set_up():
@@ -176,6 +179,7 @@ def server_over_its_budget_is_denied_no_event():
     require(reply.status in (200, *BUSY), f"an acknowledged event gets {reply}")
 
 
+@must_hold
 def any_invite_can_be_declined():
     """A stranger invites a user to a room whose ID has a NUL. That is refused, or the user can decline it."""
     with set_up():
@@ -211,6 +215,7 @@ def server_that_has_left_gives_no_old_summary():
         require(False, f"35 s after the room was closed, a stranger gets its summary, with join_rule {ask().json['room']['join_rule']}")
 
 
+@must_hold
 def denied_server_learns_nothing_of_later_events():
     """A server that the ACL denies has the IDs of later events. It cannot find out which of them is a moderator's
     redaction, nor in which order they came. In the control it was never in the room."""
@@ -228,6 +233,7 @@ def denied_server_learns_nothing_of_later_events():
     require(not told, f"it is told {json.dumps(told)}")
 
 
+@must_hold
 def one_question_of_a_banned_server_holds_up_no_room():
     """In a room with large power levels that have often changed, a banned server asks `ancestry` about one event
     1,024 times over. No send waits for 3 seconds. In the control it names the event once."""

@@ -436,6 +436,7 @@ def folder_that_is_put_back_on_default_settings_is_noticed():
                                    "A acknowledges a message of the user whose ban it had acknowledged"))
 
 
+@must_hold
 def retry_of_a_message_after_a_crash_is_sent():
     """A replica is killed while it sends a message. Before the retry, a moderator bans a third user and is demoted. The sender
     may still speak, so the retry must make one event, and the ban must stay. In the control nobody is demoted."""
@@ -518,6 +519,7 @@ def restore_on_default_settings_gives_a_room_that_works():
     require(sent.status == 200 and join.reached("verified"), f"a message gets {sent}, and a newcomer's join {join}")
 
 
+@must_hold
 def join_on_notaries_keeps_to_the_limit_of_a_client_s_fetching():
     """A client joins a room of 8,000 events where `client.fetched_events` is 500, and its first chunks take a second each.
     The room's one notary vouches for it. The server must not take the whole history. In the control it does not use notaries."""

@@ -193,6 +193,7 @@ def sync_has_a_redaction_obeyed_late():
     require(within(15, listen), "R1 has erased the words, but /sync has left the redaction out without `limited`")
 
 
+@must_hold
 def invite_can_be_accepted_at_once():
     """A user whose server is in a closed room already is invited, and accepts as soon as /sync shows that, as a bot does. It must get in.
     There is no fault. In the control it waits until its server's copy of the room has the invite."""
@@ -217,6 +218,7 @@ def invite_can_be_accepted_at_once():
     require(not refusals, f"{len(refusals)} of 10 invited users get {refusals and refusals[0]}")
 
 
+@must_hold
 def withdrawn_invite_leaves_sync():
     """An invite is withdrawn while the invited server is cut off for 80 seconds. Afterwards both servers are up, and the local API's
     list no longer has the invite. Then /sync must not have it either. In the control nothing is cut."""
@@ -238,6 +240,7 @@ def withdrawn_invite_leaves_sync():
     eventually(45, check)
 
 
+@must_hold
 def second_invite_reaches_its_user():
     """A user declines an invite while its server is cut off. After the heal it is invited again. If that gets 200, its /sync must show
     the invite. In the control nothing is cut."""
@@ -259,6 +262,7 @@ def second_invite_reaches_its_user():
     eventually(20, check)
 
 
+@must_hold
 def new_name_reaches_the_room():
     """A user sets its display name just after its server's restart, while another server of its room is paused. If that gets 200,
     the room must get the name. In the control the user waits until the server is ready."""

@@ -171,6 +171,7 @@ def replicas_of_a_member_park_nothing():
     eventually(40, check)
 
 
+@must_hold
 def deleted_room_invites_nobody():
     """The operator deletes a room. The server must then refuse that room's invites, which its users cannot accept anyway.
     In the control the room is not deleted, and the user can accept."""

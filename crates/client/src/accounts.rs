@@ -1,6 +1,6 @@
 //! Accounts, their passwords and their devices.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use argon2::{Argon2, PasswordHasher, PasswordVerifier};
@@ -9,6 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
+use roomstate_event::RoomId;
 use roomstate_federation::{MatrixError, now};
 use roomstate_node::{JobError, errors};
 use roomstate_protocol::Time;
@@ -34,6 +35,9 @@ pub(crate) struct Account {
     /// The Argon2id hash, as a PHC string.
     password: String,
     pub display_name: Option<String>,
+    /// The rooms that have yet to get that name.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub owed_name: BTreeSet<RoomId>,
     /// The oldest first.
     devices: Vec<Device>,
 }
@@ -96,7 +100,12 @@ impl Accounts {
         };
         let password = errors::blocking(hash).await?;
         drop(turn);
-        let account = Account { password, display_name: Some(name.into()), devices: Vec::new() };
+        let account = Account {
+            password,
+            display_name: Some(name.into()),
+            owed_name: BTreeSet::new(),
+            devices: Vec::new(),
+        };
         self.table
             .change_row(user, |old| old.map_or(Ok(Some(account)), |_| Err(name_in_use())))
             .await

@@ -1,5 +1,6 @@
 //! What all handlers share.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use roomstate_event::{RoomId, ServerName};
@@ -14,12 +15,6 @@ use crate::host::Host;
 use crate::limits::Limits;
 use crate::table::Table;
 use crate::transactions::Transactions;
-
-const MAX_ROOMS_PER_USER: usize = 2000;
-/// One in this many of `limits.rooms` is kept for the operator.
-const OPERATORS_SHARE: usize = 10;
-/// A user gets a further room only while this many are free for each that the user has.
-const FREE_FOR_EACH_ROOM: usize = 4;
 
 /// The parts of the server that the client API works through.
 pub struct Parts {
@@ -45,8 +40,14 @@ pub(crate) struct Api {
     /// The hashes of the registration tokens under which lost accounts may have been made.
     pub retired_tokens: Table<()>,
     pub aliases: Table<Alias>,
-    /// Held from finding an alias or a place for a room free until it is taken.
-    pub naming: tokio::sync::Mutex<()>,
+    /// Held from finding an alias free until it is taken. It has the new rooms whose alias lacks its copies, by request.
+    pub naming: tokio::sync::Mutex<HashMap<String, RoomId>>,
+    /// The rooms that are being joined or created, each with its user.
+    pub reserved: parking_lot::Mutex<Vec<(Option<RoomId>, String)>>,
+    /// The users' rooms to which a request is about to send their display names.
+    pub being_named: parking_lot::Mutex<Vec<(String, RoomId)>>,
+    /// Rung when such a request has ended.
+    pub may_owe_names: tokio::sync::Notify,
     pub limits: Limits,
     pub transactions: Transactions,
 }
@@ -66,6 +67,9 @@ impl Api {
             retired_tokens: Table::load(copied::RETIRED_TOKENS, &context, &replicas)?,
             registrations: Registrations::default(),
             naming: tokio::sync::Mutex::default(),
+            reserved: Default::default(),
+            being_named: Default::default(),
+            may_owe_names: Default::default(),
             limits: Limits::new(&context.settings.client),
             transactions: Transactions::default(),
             context,
@@ -109,20 +113,5 @@ impl Api {
             Membership::Join => Ok(()),
             _ => Err(roomstate_users::not_in_room().into()),
         }
-    }
-
-    /// Refuses unless a user may have this server hold one more room. Those who have most are refused
-    /// first, so that a few cannot take all.
-    pub async fn require_place_for_room(&self, user: &str) -> Result<(), MatrixError> {
-        let (own, most) =
-            (self.users.count_rooms_of(user).await?, self.context.settings.limits.rooms);
-        let free = most.saturating_sub(self.users.count_held());
-        if own < MAX_ROOMS_PER_USER && free > (most / OPERATORS_SHARE).max(own * FREE_FOR_EACH_ROOM)
-        {
-            return Ok(());
-        }
-        Err(MatrixError::forbidden(format!(
-            "this server has no place for a further room of a user who has been in {own}"
-        )))
     }
 }

@@ -26,6 +26,12 @@ pub trait Host: Send + Sync + 'static {
     /// Leaves a room, or declines an invite.
     fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()>;
 
-    /// Whether a user has a membership in a room that this server is joining, or is only a member of.
+    /// Some of a room's other servers, as far as this one knows them.
+    fn other_servers(&self, room_id: RoomId) -> Outcome<Vec<ServerName>>;
+
+    /// The rooms that are being joined and have yet to take their place here, each with its user.
+    fn unplaced_joins(&self) -> Vec<(RoomId, String)>;
+
+    /// Whether a user has had a membership of its own in a room whose history this server lacks.
     fn has_user_without_history(&self, user: String) -> Outcome<bool>;
 }

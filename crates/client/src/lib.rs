@@ -6,9 +6,12 @@
 
 mod accounts;
 mod api;
+mod drafts;
 mod events;
 mod host;
 mod limits;
+mod names;
+mod places;
 mod routes;
 mod table;
 mod transactions;
@@ -28,6 +31,7 @@ use ruma::api::auth_scheme::extract_bearer_or_query_token;
 use self::api::Api;
 pub use self::api::Parts;
 pub use self::host::Host;
+pub use self::names::Naming;
 pub use self::routes::QUERY_PATHS;
 pub use self::wire::allow_browsers;
 
@@ -38,7 +42,14 @@ pub struct ClientApi(Arc<Api>);
 impl ClientApi {
     /// Reads the accounts and the aliases from disk.
     pub fn load(parts: Parts) -> Result<Self, JobError> {
-        Api::load(parts).map(|api| Self(api.into()))
+        let api = Arc::new(Api::load(parts)?);
+        api.context.stop.spawn(names::keep_sending(api.clone()));
+        Ok(Self(api))
+    }
+
+    /// Notes that a room which is being joined has yet to get its user's display name.
+    pub async fn owe_name(&self, user: &str, room_id: &RoomId) -> Result<Naming, MatrixError> {
+        Naming::begin(&self.0, user, vec![room_id.clone()], None).await
     }
 
     /// The routes for clients.
@@ -47,8 +58,8 @@ impl ClientApi {
     }
 
     /// Answers another server's request to one of the [`QUERY_PATHS`].
-    pub fn answer_query(&self, uri: &Uri) -> Result<Response, MatrixError> {
-        routes::answer_query(&self.0, uri)
+    pub async fn answer_query(&self, uri: &Uri) -> Result<Response, MatrixError> {
+        routes::answer_query(&self.0, uri).await
     }
 
     /// Whether a request comes from a user who has or has had a membership in a room. Nobody else may
@@ -72,6 +83,7 @@ impl ClientApi {
     /// Takes up an account or an alias that a replica has handed back.
     pub fn restore(&self, row: &Row) {
         self.0.accounts.table.restore(row);
+        self.0.may_owe_names.notify_one();
         self.0.aliases.restore(row);
         self.0.retired_tokens.restore(row);
     }

@@ -24,12 +24,12 @@ pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -
     let refusals = failures.iter().filter_map(|(_, error)| match error {
         _ if !referred(error).is_empty() => None,
         // 401 would tell our own client that its token is wrong.
-        ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
+        ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404 | 429) => {
             Some(error.clone())
         }
         _ => None,
     });
-    let refusal = refusals.min_by_key(|it| it.status == 404);
+    let refusal = refusals.min_by_key(|it| (it.status == 404, it.status == 429));
     let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
     error.message = format!("no server took {what} ({})", each.join("; "));
     error

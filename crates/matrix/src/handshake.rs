@@ -1,6 +1,6 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
@@ -17,6 +17,7 @@ use super::Change;
 use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
 use super::backfill::{Backfill, add_holders};
+use super::invites::standing::inviters_ahead;
 use super::invites::{Stripped, stripped};
 
 const MAX_RESIDENTS: usize = 16;
@@ -89,12 +90,16 @@ pub async fn change_through(
             (Ok(Proposal { event, by_roomstate }), Some(planner)) => {
                 let event = planner.transaction().mark(&event);
                 let event = event.and_then(|it| it.try_sign(matrix.signing_key()));
-                let proposal = Proposal { event: event.map_err(JobError::from)?, by_roomstate };
+                let proposal = Proposal {
+                    event: approved(matrix, event.map_err(JobError::from)?).await?,
+                    by_roomstate,
+                };
                 return Ok((handshake.send_planned(planner, proposal, true).await?, Vec::new()));
             }
-            (Ok(Proposal { event, by_roomstate }), None) => {
-                handshake.send(event).await.map(|sent| (sent, by_roomstate))
-            }
+            (Ok(Proposal { event, by_roomstate }), None) => handshake
+                .send(approved(matrix, event).await?)
+                .await
+                .map(|sent| (sent, by_roomstate)),
             (Err(error), _) => Err(error),
         };
         match attempt {
@@ -128,27 +133,49 @@ pub async fn takers_of_leave(
     user: &str,
 ) -> Result<Vec<ServerName>, MatrixError> {
     let mut takers = matrix.inviters(room_id, user);
-    if matrix.rooms.get(room_id).is_none() && matrix.members.taking_part(room_id).is_none() {
-        takers.extend(super::knocks::taker(matrix, room_id, user).await?);
-    }
+    let (is_invited, room) = (!takers.is_empty(), matrix.rooms.get(room_id));
     // Anybody can claim to invite. A member's leave must not be theirs to drop.
-    if !takers.is_empty() && is_in(matrix, room_id).await? {
+    if matrix.members.taking_part(room_id).is_some() {
         return Ok(Vec::new());
+    } else if let Some(room) = room.as_ref().filter(|_| is_invited)
+        && is_in(matrix, room_id).await?
+    {
+        return Ok(inviters_ahead(matrix, room, user).await?);
     }
-    let room = matrix.rooms.get(room_id).filter(|_| matrix.members.taking_part(room_id).is_none());
-    let (Some(room), user) = (room, user.to_owned()) else { return Ok(takers) };
-    let look = move |room: &mut LiveRoom| {
-        let remaining = remaining_without_us(room)?;
-        if remaining.is_empty() {
-            return Ok(remaining);
+    match room {
+        Some(room) => {
+            let user = user.to_owned();
+            let look = move |room: &mut LiveRoom| {
+                let remaining = remaining_without_us(room)?;
+                if remaining.is_empty() || is_invited {
+                    return Ok(remaining);
+                }
+                let state = room.present().state()?;
+                let membership = membership_in(room, state, &user)?;
+                let is_pending = matches!(membership.as_deref(), Some("invite" | "knock"));
+                Ok(if is_pending { remaining } else { Vec::new() })
+            };
+            takers.extend(room.run(Priority::Join, look).await?);
         }
-        let state = room.present().state()?;
-        let membership = membership_in(room, state, &user)?;
-        let is_pending = matches!(membership.as_deref(), Some("invite" | "knock"));
-        Ok(if is_pending { remaining } else { Vec::new() })
-    };
-    takers.extend(room.run(Priority::Join, look).await?);
+        None => takers.extend(super::knocks::taker(matrix, room_id, user).await?),
+    }
+    // The inviter may have left since.
+    takers.extend(matrix.creators_named_in_invites(room_id, user));
+    let mut seen = BTreeSet::from([ServerName::from(matrix.name())]);
+    takers.retain(|name| seen.insert(name.clone()));
     Ok(takers)
+}
+
+/// A server in the room knows its policy server, and must not have another take what that refuses.
+async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixError> {
+    let room_id = event.room_id().into();
+    Ok(match (matrix.members.taking_part(&room_id), matrix.rooms.get(&room_id)) {
+        (Some(member), _) => member.approved(event).await?,
+        (None, Some(room)) if is_in(matrix, &room_id).await? => {
+            roomstate_node::policy::with_signature(&room, event).await?
+        }
+        _ => event,
+    })
 }
 
 /// Whether one of our users is joined to the room, which we hold or are a member of.
@@ -180,6 +207,9 @@ impl Handshake<'_> {
     pub async fn propose(&self, content: &str) -> Result<Proposal, ClientError> {
         let Self { matrix, resident, room_id, user, change } = *self;
         let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
+        if let Some(room) = matrix.rooms.get(room_id) {
+            super::until_sent(matrix, &room, resident).await;
+        }
         let left = LeftBehind::by(user, &matrix.rooms, room_id).await?;
         let response = left.ask_for_template(&matrix.client, resident, subject, &query).await?;
         let held = matrix.rooms.get(room_id).map(|room| room.version());
@@ -221,6 +251,7 @@ impl Handshake<'_> {
     /// Brings our own view of the room up to a change that the resident has taken.
     async fn conclude(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
         let Self { matrix, resident, room_id, change, .. } = *self;
+        roomstate_node::own_users::note(&matrix.rooms.context().records, event.sender()).await?;
         super::invites::close_answered(matrix, event).await?;
         super::knocks::note(matrix, event, resident).await?;
         match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {

@@ -57,6 +57,7 @@ pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
+pub use self::invites::standing::{has_ended_at, inviters_ahead};
 pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
 pub use self::outbox::queue::{owed_to_followers, prepare_for_withdrawal, undelivered};
@@ -150,6 +151,8 @@ impl Matrix {
             }
         });
         self.spawn(greetings::resume_and_greet(self.clone()));
+        self.spawn(invites::notices::resume(self.clone()));
+        self.spawn(invites::watching::keep_watching(self.clone()));
     }
 
     /// Matrix's federation endpoints.
@@ -162,7 +165,7 @@ impl Matrix {
         invites::still_open(self).await
     }
 
-    /// The same without asking their senders, who disown a new invite until they have saved it themselves.
+    /// The same by what their senders said last, without asking them now.
     pub async fn invites_as_received(&self) -> Vec<Invite> {
         invites::not_seen_to_end(self).await
     }
@@ -180,6 +183,21 @@ impl Matrix {
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         self.invites.inviters(room_id, user)
+    }
+
+    /// The servers that a user's invites to a room name as its creators.
+    pub fn creators_named_in_invites(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
+        self.invites.creators(room_id, user)
+    }
+
+    /// Closes a user's invites to a room, because that user wants none of them.
+    pub async fn close_invites(&self, room_id: &RoomId, user: &str) -> Result<(), MatrixError> {
+        invites::close_invites(self, room_id, user).await
+    }
+
+    /// Forgets the invites to a deleted room, and the notices of their ends.
+    pub async fn forget_invites_to(&self, room_id: &RoomId) -> Result<(), MatrixError> {
+        invites::forget_room(self, room_id).await
     }
 
     /// The room that a request names. A member that is fetching the history does not say that it is

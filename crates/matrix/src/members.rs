@@ -4,11 +4,11 @@ use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_node::author::{Planner, Taker};
 use roomstate_node::member::{Member, MemberError};
-use roomstate_node::rooms::membership_of;
 use roomstate_node::{Condition, Draft};
 
 use super::handshake::{Handshake, Proposal};
-use super::invites::{close_answered, deliver, invited_server, is_removal, tell_of_removal};
+use super::invites::sending::{deliver, invited_server};
+use super::invites::{close_answered, notices};
 use super::membership::PREVIEW;
 use super::{Change, MEMBER, Matrix, change_through};
 
@@ -36,11 +36,7 @@ pub async fn change_as_member(
     let is_remote = server_of(&target) != Some(matrix.name());
     let before = if is_remote { member.entry(MEMBER, &target).await? } else { None };
     let event = member.send(draft, planner).await?;
-    let was_pending =
-        matches!(before.as_ref().and_then(membership_of).as_deref(), Some("invite" | "knock"));
-    if was_pending && is_removal(&event) {
-        matrix.spawn(tell_of_removal(matrix.clone(), event.clone()));
-    }
+    notices::owe_as_member(matrix, member, before, &event).await?;
     Ok(event)
 }
 

@@ -86,7 +86,9 @@ async fn begin(
     let agrees =
         |it: &ClientError| matches!(it, ClientError::Refused(it) if it.status == error.status);
     let agreeing = failures.iter().filter(|(_, failure)| agrees(failure)).count();
-    if 2 * agreeing <= contacts.len() || !matches!(error.status.as_u16(), 400 | 403 | 404) {
+    let is_final =
+        2 * agreeing > contacts.len() && matches!(error.status.as_u16(), 400 | 403 | 404);
+    if !is_final && error.status != StatusCode::TOO_MANY_REQUESTS {
         error =
             MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", error.message);
     }

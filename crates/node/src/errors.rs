@@ -50,6 +50,9 @@ pub enum JobError {
     /// The room cannot tell yet whether the asking server is in it. It becomes a 503 that says so.
     #[error("this server is catching up with the room")]
     Undecided,
+    /// The entry that a draft was to replace has changed. It becomes a 503.
+    #[error("that entry has changed meanwhile")]
+    Outdated,
     /// A join, a knock or a leave cites an event that has no state here. It becomes a 503 that names it.
     #[error("{0} is not resolved here")]
     Unresolved(EventId),
@@ -135,9 +138,11 @@ impl JobError {
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
-            Self::Unavailable(_) | Self::Storage(_) | Self::Undecided | Self::Unresolved(_) => {
-                Some(RETRY_AFTER)
-            }
+            Self::Unavailable(_)
+            | Self::Storage(_)
+            | Self::Outdated
+            | Self::Undecided
+            | Self::Unresolved(_) => Some(RETRY_AFTER),
             Self::Removed { refusal, .. } => refusal.retry_after(),
             Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
             Self::Response(response) => response.retry_after(),
@@ -160,6 +165,7 @@ impl From<JobError> for MatrixError {
             JobError::Unavailable(reason) | JobError::Storage(reason) => unavailable(reason),
             JobError::Refused(refusal) if refusal.is_temporary() => unavailable(refusal),
             JobError::Refused(refusal) => Self::forbidden(refusal),
+            JobError::Outdated => unavailable(error),
             JobError::Undecided => unavailable(error).with(UNDECIDED, true),
             JobError::Unresolved(id) => unavailable(error).with(MISSING, id.to_string()),
             JobError::Removed { refusal, up_to } => {

@@ -21,6 +21,7 @@ pub mod key_exchange;
 pub mod keys;
 pub mod member;
 pub mod metrics;
+pub mod own_users;
 pub mod pace;
 mod paths;
 pub mod policy;

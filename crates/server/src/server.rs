@@ -18,9 +18,9 @@ use roomstate_node::member::Members;
 use roomstate_node::metrics::Metrics;
 use roomstate_node::renewal::Renewals;
 use roomstate_node::replicas::Replicas;
-use roomstate_node::rooms::{Context, Rooms};
+use roomstate_node::rooms::{Context, Rooms, membership_of};
 use roomstate_node::write_batch::WriteBatches;
-use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
+use roomstate_node::{Condition, Draft, Records, RoomHandle, Settings, Standing, Stop};
 use roomstate_node::{errors, join, keys, proving, sync, witness};
 use roomstate_store::{Folder, Losses};
 use roomstate_users::Users;
@@ -252,7 +252,20 @@ impl Server {
     ) -> Result<(Pdu, usize), AuthorError> {
         let save_elsewhere = |event| async move { self.joins.save_as_a_member_would(&event).await };
         room.wait_briefly_until_serving().await;
-        self.author.send(room, draft, txn_id, &self.matrix, save_elsewhere).await
+        let (asked_ts, may_be_spared) = (
+            roomstate_federation::now_ms(),
+            txn_id.is_none() && draft.condition != Condition::WhileJoined,
+        );
+        let (event, copies) =
+            self.author.send(room, draft, txn_id, &self.matrix, save_elsewhere).await?;
+        // An old join answers a request to join only if no removal is on its way here.
+        if may_be_spared
+            && event.origin_server_ts() < asked_ts
+            && membership_of(&event).as_deref() == Some("join")
+        {
+            Box::pin(self.joins.require_standing(room, &event, &[])).await?;
+        }
+        Ok((event, copies))
     }
 
     /// Has other servers fetch our key before this server stops for good, since nobody could check

@@ -70,7 +70,7 @@ async fn query(
     uri: Uri,
     _: Signed,
 ) -> Result<Response, MatrixError> {
-    server.client_api.get().ok_or_else(MatrixError::unrecognized)?.answer_query(&uri)
+    server.client_api.get().ok_or_else(MatrixError::unrecognized)?.answer_query(&uri).await
 }
 
 /// Serves until [`stop`](Server::stop) is requested, with `federation` as the routes for other
@@ -149,9 +149,12 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
     server.joins.resume(Arc::new(server.matrix.clone()))?;
     start_tasks(server);
     let _ = server.listening.set(());
+    let polls =
+        api::long_polls::places(server.settings().client.connections, "`client.connections`");
+    let polls = axum::middleware::from_fn_with_state(polls, api::long_polls::limit);
     Ok(Routers {
         federation: http::finish(federation, server),
-        client: http::finish(clients.routes(), server)
+        client: http::finish(clients.routes().route_layer(polls), server)
             .layer(axum::middleware::from_fn(allow_browsers)),
         local: http::finish(api::routes(server), server),
     })

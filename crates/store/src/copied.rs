@@ -36,6 +36,8 @@ pub const INVITES: &str = "invites";
 pub const JOINS: &str = "joins";
 /// The public half of each signing key that this server has run with, as JSON, without a value.
 pub const OWN_KEYS: &str = "own keys";
+/// The users for whom this server has signed a membership of their own, as keys without values.
+pub const OWN_USERS: &str = "own users";
 /// The events with a transaction ID that this server has yet to acknowledge, by transaction.
 pub const PLANS: &str = "plans";
 /// The hashes of the registration tokens that were in force when a loss was accepted.
@@ -43,7 +45,7 @@ pub const RETIRED_TOKENS: &str = "retired tokens";
 /// Each time that a room came to be wanted: its ID and a random mark, as a key without a value.
 pub const ROOM_MARKS: &str = "room marks";
 /// All those tables.
-pub const TABLES: [&str; 15] = [
+pub const TABLES: [&str; 16] = [
     ACCOUNTS,
     ALIASES,
     APPOINTMENTS,
@@ -56,6 +58,7 @@ pub const TABLES: [&str; 15] = [
     INVITES,
     JOINS,
     OWN_KEYS,
+    OWN_USERS,
     PLANS,
     RETIRED_TOKENS,
     ROOM_MARKS,

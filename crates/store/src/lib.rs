@@ -46,7 +46,7 @@ pub use files::{private_file, remove_if_there, sync_folder_of};
 pub use folder::Folder;
 pub use format::note_listening;
 pub use frozen::Frozen;
-pub use losses::{Cause, Loss, Losses};
+pub use losses::{Cause, Loss, Losses, intact_stretch};
 pub use marks::HandBack;
 pub use partial_rooms::PartialRooms;
 pub use records::Records;

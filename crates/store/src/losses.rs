@@ -342,6 +342,16 @@ impl Losses {
     }
 }
 
+/// A number for the time since this disk's last known loss. It becomes the `random` one at the first call after a loss.
+pub fn intact_stretch(records: &mut Database, random: u64) -> io::Result<u64> {
+    const STRETCH: &[u8] = b"intact stretch";
+    let serial = read::<u64>(records, LAST_SERIAL)?;
+    match read::<Option<(u64, u64)>>(records, STRETCH)? {
+        Some((since, stretch)) if since == serial => Ok(stretch),
+        _ => records.put(TABLE, STRETCH, &serde_json::to_vec(&(serial, random))?).map(|()| random),
+    }
+}
+
 /// [`Losses::record`] for a `server.db` that is still being opened. The caller commits.
 pub(crate) fn record_in(
     records: &mut Database,

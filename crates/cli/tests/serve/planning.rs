@@ -332,13 +332,22 @@ fn a_demotion_undoes_no_ban_by_passing_over_a_message_from_before_it() {
 
 #[test]
 fn a_late_retry_of_a_message_undoes_no_ban() {
-    let (replica, mut node) = SlowReplica::of(Node::new());
-    let (room_id, demotion) = moderated_room(&node);
-    let late = message(&node.user("alice"), "late");
-    replica.interrupt(&mut node, &room_id, &late);
-    let ban = ban_and_demote(&node, &room_id, &demotion);
-    send(&node, &room_id, &late).assert_error(403, "M_FORBIDDEN");
-    assert_eq!(entry_of_bob(&node, &room_id), ban);
+    // After a lost disk, the planned event may have left.
+    for (loses_disk, status, events) in [(false, 200, 1), (true, 403, 0)] {
+        let (replica, mut node) = SlowReplica::of(Node::new());
+        let (room_id, demotion) = moderated_room(&node);
+        let late = message(&node.user("alice"), "late");
+        replica.interrupt(&mut node, &room_id, &late);
+        if loses_disk {
+            crate::retrying::wipe(&mut node);
+        }
+        let ban = ban_and_demote(&node, &room_id, &demotion);
+        assert_eq!([(); 2].map(|()| send(&node, &room_id, &late).status), [status; 2]);
+        event_id(&send(&node, &room_id, &message(&node.user("alice"), "merging")));
+        assert_eq!(entry_of_bob(&node, &room_id), ban);
+        let export = node.get(&room_path(&room_id, "export")).bytes;
+        assert_eq!(String::from_utf8_lossy(&export).matches(r#""body":"late""#).count(), events);
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Room aliases, ours and other servers'.
 
+use std::time::Duration;
+
 use axum::http::StatusCode;
 use roomstate_event::{RoomId, json};
 use roomstate_federation::{ClientError, MatrixError, escape};
@@ -9,6 +11,7 @@ use ruma::api::client::alias::{create_alias, delete_alias, get_alias};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::accounts::Session;
 use crate::api::{Alias, Api};
@@ -17,6 +20,8 @@ use crate::wire::{Answer, Call, done, reply_json};
 
 pub(super) const QUERY_PATH: &str = "/_matrix/federation/v1/query/directory";
 const MAX_ALIASES_PER_USER: usize = 4096;
+const MAX_OTHER_SERVERS: usize = 8;
+const PATIENCE_FOR_SERVERS: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize)]
@@ -30,8 +35,8 @@ pub(super) async fn get(call: Call) -> Answer {
 }
 
 /// The answer to another server.
-pub(super) fn answer(api: &Api, query: AliasQuery) -> Answer {
-    describe(resolve_own(api, &query.room_alias)?)
+pub(super) async fn answer(api: &Api, query: AliasQuery) -> Answer {
+    describe(resolve_own(api, &query.room_alias).await?)
 }
 
 fn describe(RoomAddress { room_id, servers }: RoomAddress) -> Answer {
@@ -40,17 +45,22 @@ fn describe(RoomAddress { room_id, servers }: RoomAddress) -> Answer {
 
 pub(super) async fn resolve(call: &Call, alias: &RoomAliasId) -> Result<RoomAddress, MatrixError> {
     match alias.server_name().as_str() {
-        server if server == call.api.name().as_str() => resolve_own(&call.api, alias.as_str()),
+        server if server == call.api.name().as_str() => {
+            resolve_own(&call.api, alias.as_str()).await
+        }
         server => {
             ask(call, server, format!("{QUERY_PATH}?room_alias={}", escape(alias.as_str()))).await
         }
     }
 }
 
-fn resolve_own(api: &Api, alias: &str) -> Result<RoomAddress, MatrixError> {
+async fn resolve_own(api: &Api, alias: &str) -> Result<RoomAddress, MatrixError> {
     api.host.require_records()?;
     let Alias { room_id, .. } = api.aliases.get(alias).ok_or_else(no_such_alias)?;
-    Ok(RoomAddress { room_id, servers: vec![api.name().clone()] })
+    // This server may have left the room, or may be unable to let anybody in. A busy room does not hold up its alias.
+    let others = timeout(PATIENCE_FOR_SERVERS, api.host.other_servers(room_id.clone())).await;
+    let others = others.into_iter().flatten().flatten().take(MAX_OTHER_SERVERS);
+    Ok(RoomAddress { room_id, servers: [api.name().clone()].into_iter().chain(others).collect() })
 }
 
 /// Asks another server on a client's behalf. The client is not told why that fails, or it could probe our network.
@@ -146,28 +156,39 @@ pub(super) async fn delete(
     done()
 }
 
-/// Refuses a canonical alias that claims one of our aliases for another room than its own.
+/// Refuses a canonical alias that newly names a malformed alias, or one of ours that is not its room's.
+/// `earlier` is the content that it replaces.
 pub(super) fn check_canonical(
     api: &Api,
     room_id: Option<&RoomId>,
-    content: &str,
+    [earlier, content]: [&str; 2],
 ) -> Result<(), MatrixError> {
-    let others = json::get(content, "alt_aliases")
-        .filter(|it| it.starts_with('['))
-        .into_iter()
-        .flat_map(json::elements);
-    let mut names = json::get(content, "alias").into_iter().chain(others).filter_map(json::string);
-    let is_ours = |name: &str| name.split_once(':').is_some_and(|it| it.1 == api.name().as_str());
-    match names
-        .find(|it| is_ours(it) && api.aliases.get(it).is_none_or(|it| Some(&it.room_id) != room_id))
-    {
-        Some(name) => Err(MatrixError::new(
-            StatusCode::BAD_REQUEST,
-            "M_BAD_ALIAS",
-            format!("{name} is no alias of this room"),
-        )),
-        None => Ok(()),
+    #[derive(Default, Deserialize)]
+    struct Addresses {
+        alias: Option<String>,
+        alt_aliases: Option<Vec<String>>,
     }
+
+    let names = |it: Addresses| {
+        Vec::from_iter(
+            it.alias
+                .filter(|it| !it.is_empty())
+                .into_iter()
+                .chain(it.alt_aliases.unwrap_or_default()),
+        )
+    };
+    let known = names(json::from_str(earlier).unwrap_or_default());
+    for name in names(json::from_str(content).map_err(MatrixError::invalid_param)?) {
+        if !known.contains(&name)
+            && RoomAliasId::parse(&name).map_err(MatrixError::invalid_param)?.server_name()
+                == api.name().as_str()
+            && api.aliases.get(&name).is_none_or(|it| Some(&it.room_id) != room_id)
+        {
+            let message = format!("{name} is no alias of this room");
+            return Err(MatrixError::new(StatusCode::BAD_REQUEST, "M_BAD_ALIAS", message));
+        }
+    }
+    Ok(())
 }
 
 fn no_such_alias() -> MatrixError {

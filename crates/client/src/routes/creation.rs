@@ -1,10 +1,11 @@
 //! Creating a room.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::http::StatusCode;
 use roomstate_event::json::Raw;
-use roomstate_event::{RoomVersion, json};
+use roomstate_event::{RoomId, RoomVersion, json};
 use roomstate_federation::MatrixError;
 use roomstate_node::{Draft, NewRoom, errors};
 use roomstate_protocol::keys::NOTARIES_FIELD;
@@ -15,11 +16,12 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::aliases;
-use super::membership::{member_draft, own_join};
 use super::sending::checked_draft;
-use crate::accounts::Session;
+use crate::accounts::{Session, hash};
 use crate::api::{Alias, Api};
+use crate::drafts::{member_draft, own_join};
 use crate::events::MEMBER;
+use crate::places;
 use crate::wire::{Answer, Call, reply_json};
 
 pub(super) const DEFAULT_VERSION: RoomVersion = RoomVersion::V12;
@@ -35,7 +37,7 @@ struct InitialEvent {
 }
 
 pub(super) async fn create_room(
-    Call { api, .. }: Call,
+    Call { api, body, .. }: Call,
     Session { user, .. }: Session,
     request: Request,
 ) -> Answer {
@@ -74,19 +76,8 @@ pub(super) async fn create_room(
         creation_content,
     };
     errors::detached(async move {
-        let naming = api.naming.lock().await;
-        api.require_place_for_room(&user).await?;
-        let taken =
-            MatrixError::new(StatusCode::BAD_REQUEST, "M_ROOM_IN_USE", "that alias is taken");
-        if let Some(alias) = &alias {
-            aliases::require_free(&api, alias, &user, taken).await?;
-        }
-        let room_id = api.host.create_room(new, drafts).await?;
-        if let Some(alias) = &alias {
-            aliases::add(&api, alias, Alias { room_id: room_id.clone(), creator: user.clone() })
-                .await?;
-        }
-        drop(naming);
+        let fingerprint = hash(&format!("{user} {}", String::from_utf8_lossy(&body)));
+        let room_id = create_once(&api, fingerprint, (new, drafts), alias.as_deref()).await?;
         let mut failed = Map::new();
         for invited in &request.invite {
             let mut content = json!({"membership": "invite"});
@@ -103,6 +94,38 @@ pub(super) async fn create_room(
         reply_json(answer)
     })
     .await
+}
+
+/// Creates the room and its alias. The retry of a request that was refused halfway goes on from there.
+async fn create_once(
+    api: &Arc<Api>,
+    fingerprint: String,
+    (new, drafts): (NewRoom, Vec<Draft>),
+    alias: Option<&RoomAliasId>,
+) -> Result<RoomId, MatrixError> {
+    let (mut unfinished, creator) = (api.naming.lock().await, new.creator.clone());
+    let left = alias.zip(unfinished.get(&fingerprint).cloned());
+    let left = left
+        .filter(|(alias, id)| api.aliases.get(alias.as_str()).is_some_and(|it| it.room_id == *id));
+    let room_id = if let Some((alias, room_id)) = left {
+        api.aliases.acknowledge(alias.as_str()).await?;
+        room_id
+    } else {
+        let _place = places::reserve(api, &creator, None).await?;
+        let taken =
+            MatrixError::new(StatusCode::BAD_REQUEST, "M_ROOM_IN_USE", "that alias is taken");
+        if let Some(alias) = alias {
+            aliases::require_free(api, alias, &creator, taken).await?;
+        }
+        let room_id = api.host.create_room(new, drafts).await?;
+        if let Some(alias) = alias {
+            unfinished.insert(fingerprint.clone(), room_id.clone());
+            aliases::add(api, alias, Alias { room_id: room_id.clone(), creator }).await?;
+        }
+        room_id
+    };
+    unfinished.remove(&fingerprint);
+    Ok(room_id)
 }
 
 fn preset_of(request: &Request) -> RoomPreset {
@@ -178,7 +201,9 @@ fn first_events(
                 )));
             }
             "m.room.canonical_alias" if alias.is_some() => continue,
-            "m.room.canonical_alias" => aliases::check_canonical(api, None, &draft.content)?,
+            "m.room.canonical_alias" => {
+                aliases::check_canonical(api, None, ["{}", &draft.content])?
+            }
             _ => {}
         }
         events.push(draft);

@@ -1,9 +1,11 @@
 //! Joining, leaving, inviting, kicking and banning.
 
+use std::sync::Arc;
+
 use axum::http::StatusCode;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::MatrixError;
-use roomstate_node::{Condition, Draft};
+use roomstate_node::{Condition, Draft, errors};
 use roomstate_users::Membership;
 use ruma::api::client::membership::invite_user::v3::InvitationRecipient;
 use ruma::api::client::membership::{
@@ -11,13 +13,14 @@ use ruma::api::client::membership::{
     unban_user,
 };
 use ruma::{OwnedRoomId, OwnedUserId};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::aliases::resolve;
 use super::sending::send_state;
 use crate::accounts::Session;
 use crate::api::Api;
-use crate::events::MEMBER;
+use crate::drafts::{member_draft, own_join};
+use crate::places;
 use crate::wire::{Answer, Call, done, reply_json};
 
 /// A join can cost this server a room's whole history, so it counts as this many sends.
@@ -56,7 +59,7 @@ pub(super) async fn join_by_id(
 }
 
 async fn join_through(
-    api: &Api,
+    api: &Arc<Api>,
     user: &str,
     room_id: RoomId,
     via: Vec<ServerName>,
@@ -64,39 +67,13 @@ async fn join_through(
 ) -> Answer {
     let is_held = api.users.holds(&room_id);
     api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
-    if !is_held {
-        api.require_place_for_room(user).await?;
-    }
-    let basis = api.host.join(room_id.clone(), own_join(api, user, reason), via).await?;
+    let place =
+        if is_held { None } else { Some(places::reserve(api, user, Some(&room_id)).await?) };
+    let joining = api.host.join(room_id.clone(), own_join(api, user, reason), via);
+    // The join goes on if the client hangs up, and so keeps its place, and is followed by the display name.
+    let basis = errors::detached(async move { (joining.await, place).0 }).await?;
     api.users.settle(&room_id).await?;
     reply_json(json!({"room_id": room_id, "org.roomstate.join": basis}))
-}
-
-/// A user's join, with the display name.
-pub(super) fn own_join(api: &Api, user: &str, reason: Option<String>) -> Draft {
-    let join = member_draft(api, [user, user], json!({"membership": "join"}), reason);
-    Draft { condition: Condition::Join, ..join }
-}
-
-/// A membership that `sender` gives to `target`. A join and an invite carry the name of a user of ours.
-pub(super) fn member_draft(
-    api: &Api,
-    [sender, target]: [&str; 2],
-    mut content: Value,
-    reason: Option<String>,
-) -> Draft {
-    let is_named = content["membership"] == "join" || content["membership"] == "invite";
-    let name = api.accounts.display_name(target).filter(|_| is_named);
-    for (field, text) in [("displayname", name), ("reason", reason)] {
-        text.into_iter().for_each(|text| content[field] = text.into());
-    }
-    Draft {
-        sender: sender.into(),
-        event_type: MEMBER.into(),
-        state_key: Some(target.into()),
-        content: content.to_string(),
-        condition: Condition::RulesAlone,
-    }
 }
 
 pub(super) async fn leave(

@@ -70,9 +70,9 @@ pub(crate) fn table() -> Routes {
 /// The paths at which other servers ask about our aliases and our users' names.
 pub const QUERY_PATHS: [&str; 2] = [aliases::QUERY_PATH, profiles::QUERY_PATH];
 
-pub(crate) fn answer_query(api: &Api, uri: &Uri) -> Answer {
+pub(crate) async fn answer_query(api: &Api, uri: &Uri) -> Answer {
     match uri.path() {
-        aliases::QUERY_PATH => aliases::answer(api, query(uri)?),
+        aliases::QUERY_PATH => aliases::answer(api, query(uri)?).await,
         _ => profiles::answer(api, query(uri)?),
     }
 }

@@ -1,22 +1,20 @@
 //! Display names, of our users and of other servers'.
 
-use futures::{StreamExt, stream};
-use roomstate_event::{RoomId, is_user_of, server_of};
+use roomstate_event::{is_user_of, server_of};
 use roomstate_federation::{MatrixError, escape};
-use roomstate_node::{Condition, Draft};
+use roomstate_node::errors;
 use roomstate_users::Membership;
 use ruma::api::client::profile::{get_profile, set_display_name};
 use serde::{Deserialize, Serialize};
 
 use super::aliases::ask;
-use super::membership::own_join;
 use crate::accounts::Session;
 use crate::api::Api;
+use crate::names::Naming;
 use crate::wire::{Answer, Call, done, reply_json};
 
 pub(super) const QUERY_PATH: &str = "/_matrix/federation/v1/query/profile";
 const MAX_NAME_CHARS: usize = 256;
-const ROOMS_RENAMED_AT_ONCE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Profile {
@@ -76,15 +74,11 @@ pub(super) async fn set_display_name(
         .filter(|it| it.membership() == Membership::Join);
     let rooms = Vec::from_iter(rooms.map(|it| it.room_id));
     api.limits.sends.take(&user, 1 + rooms.len())?;
-    api.accounts.change(&user, |account| account.display_name = name).await?;
-    // A room that is out of reach keeps the old name, until the request is repeated.
-    let rename = |room_id| async { drop(show_name(&api, &user, room_id).await) };
-    stream::iter(rooms).for_each_concurrent(ROOMS_RENAMED_AT_ONCE, rename).await;
-    done()
-}
-
-/// Puts a joined user's display name into that user's membership.
-async fn show_name(api: &Api, user: &str, room_id: RoomId) -> Result<(), MatrixError> {
-    let profile = Draft { condition: Condition::WhileJoined, ..own_join(api, user, None) };
-    api.host.send(room_id, profile, None).await.map(drop)
+    let naming = Naming::begin(&api, &user, rooms, Some(name)).await?;
+    api.accounts.table.acknowledge(&user).await?;
+    errors::detached(async move {
+        naming.send().await;
+        done()
+    })
+    .await
 }

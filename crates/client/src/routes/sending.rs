@@ -57,7 +57,9 @@ pub(super) async fn set_state(
         api.require_joined(&session.user, &room_id).await?;
     }
     if event_type == "m.room.canonical_alias" {
-        check_canonical(api, Some(&room_id), &draft.content)?;
+        let earlier = api.reader(&session.user, &room_id).await?.entry(event_type, "").await?;
+        let earlier = earlier.as_ref().map_or("{}", |it| it.pdu.content());
+        check_canonical(api, Some(&room_id), [earlier, &draft.content])?;
     }
     reply_json(json!({"event_id": send_state(api, room_id, draft).await?}))
 }

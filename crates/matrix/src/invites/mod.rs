@@ -1,7 +1,16 @@
 //! Invites between servers. The invited user's server signs the event too, and keeps a note of it,
 //! since it may know nothing else of the room.
+//!
+//! | An invite is | when | until |
+//! |---|---|---|
+//! | shown | it has been signed | one of the rows below |
+//! | hidden | our view of its room has something after it, or else its sender disowns it | that changes, as a resolution can undo a kick |
+//! | forgotten | its user answers, its sender's server sends a removal that cites it, or its room is deleted | it is delivered again |
 
+pub(super) mod notices;
+pub(super) mod sending;
 pub(super) mod standing;
+pub(super) mod watching;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -14,20 +23,18 @@ use roomstate_certificate::At;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
-use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
-use roomstate_node::author::Planner;
+use roomstate_federation::{HostPort, MatrixError, Signed, now_ms};
 use roomstate_node::copied::{self, INVITES};
 use roomstate_node::member::Member;
-use roomstate_node::rooms::Context;
-use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, errors};
+use roomstate_node::rooms::{Context, acl_allows};
+use roomstate_node::{JobError, LiveRoom, Priority, errors};
 use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use self::standing::Standing;
 use super::Matrix;
-use super::answers::{all_failed, countersigned};
-use super::outbox::send_transaction;
 use super::{MEMBER, membership_of};
 
 /// An invite that we have signed is never forgotten, so beyond these limits the next is refused.
@@ -66,6 +73,14 @@ pub struct Invite {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     address: Option<IpAddr>,
+    /// Whether its sender's server has said that it has ended, when it was last asked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    is_disowned: bool,
+    /// Whether our own view of the room has it, so that `room_state` keeps nothing that a redaction could erase.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    pub is_in_room: bool,
 }
 
 /// A state event without its place in the room.
@@ -127,6 +142,11 @@ impl Invite {
         events
     }
 
+    fn leave_to_room(&mut self) {
+        self.room_state.retain(|it| it.event_type == "m.room.create");
+        (self.is_in_room, self.is_disowned) = (true, false);
+    }
+
     fn key(&self) -> Key {
         [self.room_id.as_str(), &self.user_id, server_of(&self.sender).unwrap_or_default()]
             .map(Into::into)
@@ -150,6 +170,20 @@ impl Invites {
 
     pub fn all(&self) -> Vec<Invite> {
         self.0.lock().values().cloned().collect()
+    }
+
+    /// The first so many that pass a test.
+    fn wanted(&self, count: usize, test: impl Fn(&Invite) -> bool) -> Vec<Invite> {
+        self.0.lock().values().filter(|it| test(it)).take(count).cloned().collect()
+    }
+
+    /// The servers that a user's invites to a room name as its creators. Nothing vouches for that.
+    pub fn creators(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
+        let creator = |invite: Invite| {
+            let create = invite.room_state.iter().find(|it| it.event_type == "m.room.create")?;
+            server_of(&create.sender).filter(|it| HostPort::parse(it).is_some()).map(Into::into)
+        };
+        self.of(room_id, user).into_iter().filter_map(creator).collect()
     }
 
     /// Takes up an invite, or the end of one, that a replica has handed back.
@@ -225,6 +259,12 @@ pub(super) async fn receive(
     if event.origin() != request.origin || event.origin() == matrix.name() {
         return Err(MatrixError::forbidden("that is not a user of your server"));
     }
+    if !is_well_formed(&event) {
+        return Err(MatrixError::invalid_param(
+            "an ID in that invite has not the form that its room version demands",
+        ));
+    }
+    matrix.rooms.require_not_deleted(&room_id.as_str().into())?;
     let invite_room_state = invite_room_state.unwrap_or_default();
     // The spec wants whole events there, but Synapse still strips them.
     let is_create =
@@ -237,6 +277,14 @@ pub(super) async fn receive(
         room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
     matrix.rooms.context().keys.own_sources().verify_seeking(&event, None).await?;
+    if let Some(member) = matrix.members.taking_part(&room_id.as_str().into())
+        && let Ok(Ok(Some(acl))) =
+            timeout(Timers::DEFAULT.matrix.invite_check, member.entry("m.room.server_acl", ""))
+                .await
+        && !acl_allows(acl.content(), &request.origin)
+    {
+        return Err(MatrixError::forbidden("the room's ACL denies your server"));
+    }
     let signed = event.try_sign(matrix.signing_key()).map_err(MatrixError::bad_json)?;
     let invite = Invite {
         room_id: room_id.into(),
@@ -248,9 +296,30 @@ pub(super) async fn receive(
         confirmed_ts: None,
         room_state: stripped(&invite_room_state),
         address: request.sender().address,
+        is_disowned: false,
+        is_in_room: false,
     };
     keep_invite(&matrix, invite).await?;
     Ok(Json(Countersigned { event: Raw::from(&signed) }))
+}
+
+/// Whether a client can name an invite's room and users. Otherwise it could never decline it.
+fn is_well_formed(invite: &Pdu) -> bool {
+    let (room_id, users) =
+        (invite.room_id(), [invite.sender(), invite.state_key().unwrap_or_default()]);
+    let has_form = match invite.version().room_id_is_create_id() {
+        true => room_id.replacen('!', "$", 1).parse::<EventId>().is_ok(),
+        false => server_of(room_id).and_then(HostPort::parse).is_some(),
+    };
+    has_form
+        && ruma::RoomId::parse(room_id).is_ok()
+        && users.iter().all(|it| ruma::UserId::parse(it).is_ok())
+        && !users.iter().chain([&room_id]).any(|it| it.contains(char::is_control))
+}
+
+/// How long ago a time of our own clock was.
+fn age_of(ts: i64) -> std::time::Duration {
+    std::time::Duration::from_millis(now_ms().abs_diff(ts))
 }
 
 /// What the user of an invite in a held room is told about that room, ending with the invite.
@@ -301,16 +370,61 @@ pub(crate) fn stripped(events: &[Raw]) -> Vec<Stripped> {
 
 /// Saves an invite here and on the replicas.
 async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError> {
-    let key = invite.key().join("\n");
-    let json = serde_json::to_vec(&invite).map_err(MatrixError::internal)?;
+    let key = invite.key();
     if matrix.invites.add(invite.clone()).is_err() {
         forget_ended(matrix, &invite).await?;
         matrix.invites.add(invite)?;
     }
-    let records = &matrix.rooms.context().records;
-    records.run(move |it| copied::put(it, INVITES, key.as_bytes(), &json)).await?;
-    matrix.invites.1.send_replace(());
+    store(matrix, vec![key]).await?;
     Ok(matrix.replicas.save_records(None).await.map(drop)?)
+}
+
+/// Changes what is known of an invite, unless that has gone meanwhile.
+async fn amend(
+    matrix: &Matrix,
+    invite: &Invite,
+    change: impl FnOnce(&mut Invite),
+) -> Result<(), MatrixError> {
+    let flags = |it: &Invite| (it.is_disowned, it.is_in_room);
+    let has_changed = match matrix.invites.0.lock().get_mut(&invite.key()) {
+        Some(kept) if kept.event_id == invite.event_id => {
+            let before = flags(kept);
+            change(kept);
+            flags(kept) != before
+        }
+        _ => false,
+    };
+    if has_changed { store(matrix, vec![invite.key()]).await } else { Ok(()) }
+}
+
+/// Brings some rows up to what is in memory. That is read within the transaction, so the last change is written last.
+async fn store(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
+    let invites = matrix.invites.clone();
+    let write = matrix.rooms.context().records.run(move |records| {
+        for key in keys {
+            let json = invites.0.lock().get(&key).map(serde_json::to_vec).transpose()?;
+            match json {
+                Some(json) => copied::put(records, INVITES, key.join("\n").as_bytes(), &json)?,
+                None => copied::delete(records, INVITES, key.join("\n").as_bytes())?,
+            }
+        }
+        records.commit().map(|()| invites.1.send_replace(()))
+    });
+    write.await?;
+    // The row before may have quoted words that are redacted now, or will be.
+    matrix.replicas.scrub_records_soon();
+    Ok(())
+}
+
+/// Forgets the invites to a room, and the notices of their ends.
+pub(super) async fn forget_room(matrix: &Matrix, room_id: &RoomId) -> Result<(), MatrixError> {
+    let gone = Vec::from_iter(
+        matrix.invites.0.lock().extract_if(.., |_, it| it.room_id == *room_id).map(|it| it.0),
+    );
+    if !gone.is_empty() {
+        store(matrix, gone).await?;
+    }
+    Ok(notices::forget_room(matrix, room_id).await?)
 }
 
 /// Says that a user has answered all invites to a room.
@@ -346,15 +460,40 @@ pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
     let date = async |(invite, standing): (Invite, Standing)| {
         let stands = have_ended.contains_key(&invite.key())
             || standing == Standing::InForce && standing::is_current(matrix, &invite.room_id).await;
-        Invite { confirmed_ts: Some(if stands { asked_ts } else { invite.received_ts }), ..invite }
+        let confirmed_ts = Some(if stands { asked_ts } else { invite.received_ts });
+        let room_state = preview_from_room(matrix, &invite).await.unwrap_or(invite.room_state);
+        Invite { confirmed_ts, room_state, is_disowned: false, is_in_room: false, ..invite }
     };
     futures::future::join_all(invites.into_iter().map(date)).await
 }
 
-/// The invites of which our own view of their rooms does not say that they have ended.
+/// What our own view of its room says in place of an invite's `room_state`, if that was left to it.
+async fn preview_from_room(matrix: &Matrix, invite: &Invite) -> Option<Vec<Stripped>> {
+    let id = invite.is_in_room.then_some(invite.event_id)?;
+    let read = async {
+        match matrix.members.taking_part(&invite.room_id) {
+            Some(member) => preview_on_member(&member, id).await,
+            None => {
+                matrix
+                    .room(&invite.room_id)?
+                    .run(Priority::Live, move |it| preview_for(it, &id))
+                    .await
+            }
+        }
+    };
+    let mut preview = timeout(Timers::DEFAULT.matrix.invite_check, read).await.ok()?.ok()?;
+    preview.pop().map(|_| preview)
+}
+
+/// The invites of which neither our own view of their rooms nor their senders' last word says that they have ended.
 pub(super) async fn not_seen_to_end(matrix: &Matrix) -> Vec<Invite> {
     let invites = standing::of_each(matrix, matrix.invites.all()).await.into_iter();
-    invites.filter(|(_, standing)| *standing != Standing::Ended).map(|(invite, _)| invite).collect()
+    let is_open = |(invite, standing): &(Invite, Standing)| match standing {
+        Standing::InForce => true,
+        Standing::Ended => false,
+        Standing::Absent | Standing::Unknown => !invite.is_disowned,
+    };
+    invites.filter(is_open).map(|(invite, _)| invite).collect()
 }
 
 /// Forgets the ended invites of the server and the address of a `new` one, which must not use up a share for good.
@@ -404,151 +543,14 @@ async fn forget(matrix: &Matrix, invites: Vec<Invite>) -> Result<(), MatrixError
     if invites.is_empty() {
         return Ok(());
     }
-    for key in invites.iter().filter(|it| matrix.invites.remove(it)).map(Invite::key) {
-        matrix
-            .rooms
-            .context()
-            .records
-            .run(move |it| copied::delete(it, INVITES, key.join("\n").as_bytes()))
-            .await?;
-    }
-    matrix.invites.1.send_replace(());
+    store(matrix, invites.iter().filter(|it| matrix.invites.remove(it)).map(Invite::key).collect())
+        .await?;
     // The answer to an invite cannot be taken back for want of a copy. The replicas are told until
     // they have heard, and at worst a lost disk makes the invite show again.
     let _ = matrix.replicas.save_records(None).await;
     Ok(())
 }
 
-/// Makes an invite of another server's user, and saves it once that server has signed it too.
-pub(crate) async fn invite(
-    matrix: &Matrix,
-    room: &RoomHandle,
-    draft: Draft,
-    planner: Option<&Planner>,
-    invited: &str,
-) -> Result<Pdu, MatrixError> {
-    let key = matrix.signing_key().clone();
-    let planned = match planner {
-        Some(planner) => Some(planner.event_in(room, Priority::Live, draft.clone()).await?),
-        None => None,
-    };
-    let make = move |room: &mut LiveRoom| {
-        let event = match planned {
-            Some(event) => event,
-            None => match roomstate_node::author::already_sent(room, &draft, None)? {
-                Some(event) => return Ok((event, None)),
-                None => room.present().draft(draft)?.try_sign(&key)?,
-            },
-        };
-        let before = room.state_after(event.prev_events())?;
-        let preview = super::membership::preview(room, before, Some(event.sender()))?;
-        Ok((event, Some(preview)))
-    };
-    let (event, preview) = room.run(Priority::Live, make).await?;
-    let Some(preview) = preview else { return Ok(event) };
-    let event = roomstate_node::policy::with_signature(room, event).await?;
-    let event = deliver(matrix, invited, &event, &preview).await?;
-    // The invited server has taken as long as it liked.
-    let saved = matrix.author.save_unless_overtaken(room, event).await?;
-    let reason = "the invite would undo changes that came while it was being signed";
-    Ok(saved.ok_or_else(|| match planner {
-        Some(_) => JobError::forbidden(format!("{reason}. A new txn_id makes another")),
-        None => JobError::unavailable(reason),
-    })?)
-}
-
-/// Hands an invite to the invited server, and returns it with that server's signature.
-pub(super) async fn deliver(
-    matrix: &Matrix,
-    invited: &str,
-    event: &Pdu,
-    preview: &[Pdu],
-) -> Result<Pdu, MatrixError> {
-    let delivering = async {
-        let (room_id, id) = (escape(event.room_id()), escape(&event.id().to_string()).to_string());
-        let body = InviteRequest {
-            room_version: event.version().to_string(),
-            event: event.into(),
-            invite_room_state: Some(preview.iter().map(Raw::from).collect()),
-        };
-        let path = format!("/_matrix/federation/v2/invite/{room_id}/{id}");
-        let request = matrix.client.put(invited, path).json(&body);
-        let request = request.timeout(Timers::DEFAULT.matrix.matrix_invite);
-        let answer: Countersigned = request.send().await?.json().await?;
-        countersigned(matrix, invited, event, Some(&answer.event)).await
-    };
-    delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))
-}
-
-/// If this event of ours ends another server's invite or knock, tells that server.
-fn tell_of_withdrawal(matrix: &Matrix, room: &RoomHandle, event: &Pdu) {
-    if !is_removal(event) || event.state_key().and_then(server_of) == Some(matrix.name()) {
-        return;
-    }
-    let (sender, room, event) = (matrix.clone(), room.clone(), event.clone());
-    matrix.spawn(async move {
-        let removal = event.clone();
-        let was_pending = room.run(Priority::Live, move |room| was_pending(room, &removal));
-        if was_pending.await.unwrap_or(false) {
-            tell_of_removal(sender, event).await;
-        }
-    });
-}
-
 pub(super) fn is_removal(event: &Pdu) -> bool {
     matches!(membership_of(event).as_deref(), Some("leave" | "ban"))
-}
-
-/// Sends a kick or a ban to its user's server, which need not be in the room.
-pub(super) async fn tell_of_removal(matrix: Matrix, event: Pdu) {
-    let Some(name) = event.state_key().and_then(server_of) else { return };
-    for pause in Timers::DEFAULT.matrix.removal_notice {
-        tokio::time::sleep(pause).await;
-        if send_transaction(&matrix, name, vec![Raw::from(&event)]).await.is_ok() {
-            return;
-        }
-    }
-}
-
-fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
-    let before = room.state_before(&removal.id())?;
-    let membership = super::membership_in(room, before, removal.state_key().unwrap_or_default())?;
-    Ok(matches!(membership.as_deref(), Some("invite" | "knock")))
-}
-
-/// The other server whose user a draft invites.
-pub(super) fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
-    let user = draft.state_key.as_deref().filter(|_| draft.event_type == MEMBER)?;
-    let server = server_of(user).filter(|name| *name != own_name)?;
-    let content = json::canonical(draft.content.as_bytes()).ok()?;
-    (json::get(&content, "membership") == Some(r#""invite""#)).then_some(server)
-}
-
-impl Memberships for Matrix {
-    async fn remote_invite(
-        &self,
-        room: &RoomHandle,
-        draft: &Draft,
-        planner: Option<&Planner>,
-    ) -> Result<Option<Pdu>, JobError> {
-        let Some(invited) = invited_server(draft, self.name()) else { return Ok(None) };
-        Ok(Some(invite(self, room, draft.clone(), planner, invited).await?))
-    }
-
-    async fn authorised_join(
-        &self,
-        room: &RoomHandle,
-        draft: Draft,
-        refused: JobError,
-    ) -> Result<Draft, JobError> {
-        roomstate_node::restricted::authorise(&self.directory, room, draft, refused).await
-    }
-
-    async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {
-        tell_of_withdrawal(self, room, event);
-        if event.event_type() == MEMBER && event.state_key() == Some(event.sender()) {
-            close_answered(self, event).await?;
-        }
-        Ok(())
-    }
 }

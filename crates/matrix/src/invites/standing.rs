@@ -9,11 +9,12 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures::StreamExt;
 use futures::future::join_all;
-use roomstate_event::{EventId, RoomId, is_user_of};
-use roomstate_federation::{MatrixError, Signed};
+use roomstate_event::{EventId, RoomId, ServerName, is_user_of};
+use roomstate_federation::{ClientError, MatrixError, Signed};
+use roomstate_node::join::client::ask_for_template;
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::Claim;
-use roomstate_node::{JobError, LiveRoom, Priority, room_path};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 use roomstate_protocol::Timers;
 use roomstate_room::Membership;
 use serde::{Deserialize, Serialize};
@@ -93,14 +94,102 @@ pub(super) async fn ask_inviters(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(
 
 /// Asks about one server's invites to one room.
 async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
-    let [_, _, inviter] = invites[0].key();
-    let request = matrix.client.post(&inviter, room_path(&invites[0].room_id, "ended_invites"));
-    let request = request.json(&Vec::from_iter(invites.iter().map(question)));
-    let Ok(response) = request.max_response_bytes(MAX_ANSWER_BYTES).send().await else {
-        return Vec::new();
+    let ([_, _, inviter], questions) =
+        (invites[0].key(), Vec::from_iter(invites.iter().map(question)));
+    let have_ended = ask_server(matrix, &inviter.into(), &invites[0].room_id, &questions).await;
+    invites
+        .into_iter()
+        .zip(have_ended)
+        .filter_map(|(invite, answer)| Some((invite, answer?)))
+        .collect()
+}
+
+/// Whether the first of a room's servers that answers says that an invite has ended.
+pub async fn has_ended_at(
+    matrix: &Matrix,
+    servers: &[ServerName],
+    room_id: &RoomId,
+    (user, event_id): (&str, EventId),
+) -> bool {
+    let question = [Question { user_id: user.into(), event_id, received_ts: None }];
+    for server in servers {
+        let asking = timeout(
+            Timers::DEFAULT.matrix.invite_check,
+            ask_server(matrix, server, room_id, &question),
+        );
+        if let Ok([Some(has_ended)]) = asking.await.as_deref() {
+            return *has_ended;
+        }
+    }
+    false
+}
+
+async fn ask_server(
+    matrix: &Matrix,
+    server: &ServerName,
+    room_id: &RoomId,
+    questions: &[Question],
+) -> Vec<Option<bool>> {
+    let request = matrix.client.post(server, room_path(room_id, "ended_invites")).json(&questions);
+    match request.max_response_bytes(MAX_ANSWER_BYTES).send().await {
+        Ok(response) => response.json().await.unwrap_or_default(),
+        Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 404 | 405) => {
+            let asking =
+                questions.iter().map(|it| ask_matrix_server(matrix, server, room_id, &it.user_id));
+            join_all(Vec::from_iter(asking)).await
+        }
+        Err(_) => Vec::new(),
+    }
+}
+
+/// Matrix has no such question, but only a user who is still invited gets the template of a leave.
+async fn ask_matrix_server(
+    matrix: &Matrix,
+    server: &ServerName,
+    room_id: &RoomId,
+    user: &str,
+) -> Option<bool> {
+    match ask_for_template(&matrix.client, server, ("leave", room_id, user), &Default::default())
+        .await
+    {
+        Ok(_) => Some(false),
+        Err(ClientError::Refused(error))
+            if error.status == 403 && error.errcode == "M_FORBIDDEN" =>
+        {
+            Some(true)
+        }
+        Err(_) => None,
+    }
+}
+
+/// The servers in a held room whose invites of a user our copy still lacks, if it has nothing for that user to answer.
+pub async fn inviters_ahead(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    user: &str,
+) -> Result<Vec<ServerName>, JobError> {
+    let (invites, user) = (matrix.invites.of(room.room_id(), user), user.to_owned());
+    let look = move |room: &mut LiveRoom| {
+        let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
+        let membership = crate::membership_in(room, state, &user)?;
+        let mut inviters = Vec::new();
+        if matches!(membership.as_deref(), Some("join" | "invite"))
+            || !room.present().is_in_room(&own_name)?
+        {
+            return Ok(inviters);
+        }
+        for invite in invites {
+            let inviter = ServerName::from(invite.key()[2].as_str());
+            if room.position(&invite.event_id).is_none()
+                && room.present().is_in_room(&inviter)?
+                && room.present().check_acl(&inviter).is_ok()
+            {
+                inviters.push(inviter);
+            }
+        }
+        Ok(inviters)
     };
-    let have_ended: Vec<bool> = response.json().await.unwrap_or_default();
-    invites.into_iter().zip(have_ended).collect()
+    room.run(Priority::Join, look).await
 }
 
 /// Tells a server for each of our invites of its users whether that has ended, or never got into the room.

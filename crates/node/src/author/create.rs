@@ -6,11 +6,12 @@ use bytes::Bytes;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, json};
 use roomstate_federation::now;
-use roomstate_room::Position;
+use roomstate_room::{Position, check_with};
 use serde_json::{Value, json};
 
 use super::retries::{self, Transaction};
 use super::{Author, AuthorError, sign_and_admit};
+use crate::rooms::{can_start_room, require_harmless};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Standing, blocking, identity};
 
 /// The field of a create event's content that tells the room from any other. It holds the hash of
@@ -53,11 +54,15 @@ impl Author {
         txn_id: Option<&str>,
     ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
         self.require_own_user(&new.creator)?;
+        rehearse(&self.create_event(&new, None)?, &drafts)?;
         let transaction = txn_id.map(|id| Transaction::named(&[&new.creator], id)).transpose()?;
         // The default notaries are those that answered, which may be others at a retry.
         let mut asked = new.clone();
         asked.creation_content.remove(roomstate_protocol::keys::NOTARIES_FIELD);
-        let request = txn_id.is_none().then(|| retries::digest(&asked));
+        let request = txn_id.is_none().then(|| {
+            let events = drafts.iter().map(|it| (&it.event_type, &it.state_key, &it.content));
+            retries::digest(&(&asked, Vec::from_iter(events)))
+        });
         let left = request.and_then(|request| self.refusals.take(request));
         let left = left.and_then(|id| self.find_room(|create| create.id() == id));
         let room = match left {
@@ -146,6 +151,24 @@ impl Author {
         };
         Ok(template.build_for_sending(new.version)?.try_sign(&self.key)?)
     }
+}
+
+/// Refuses drafts that would be refused halfway, and so would leave half a room behind.
+fn rehearse(create: &Pdu, drafts: &[Draft]) -> Result<(), JobError> {
+    if !can_start_room(create) {
+        // Adding the room says so.
+        return Ok(());
+    }
+    let mut newest_first = Vec::<Pdu>::new();
+    for draft in drafts {
+        let parent = newest_first.first().unwrap_or(create);
+        let template = draft.clone().on(create.room_id(), vec![parent.id()], Some(parent.depth()));
+        let event = template.build_for_sending(create.version())?;
+        check_with(&event, create, &newest_first).map_err(JobError::forbidden)?;
+        require_harmless(&event, None)?;
+        newest_first.insert(0, event);
+    }
+    Ok(())
 }
 
 /// The create event, and an event for each draft. Those that an earlier request made are kept, even

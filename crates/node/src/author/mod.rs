@@ -191,28 +191,28 @@ impl Author {
         }
     }
 
-    /// Sends state events, and returns how many of them can never be sent. They share one commit,
-    /// unless a policy server may have to sign each.
+    /// Sends state events. They share one commit, unless a policy server may have to sign each.
     pub(crate) async fn send_all(
         &self,
         room: &RoomHandle,
         drafts: Vec<Draft>,
-    ) -> Result<usize, JobError> {
+    ) -> Result<NotSent, JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let at_once = if room.summary().may_have_policy { 1 } else { usize::MAX };
-        let (mut last, mut refused) = (None, 0);
-        for drafts in drafts.chunks(at_once) {
-            let (count, drafts) = (drafts.len(), drafts.to_vec());
-            let save = |room: &mut LiveRoom, signer: &mut Signer| save_all(room, drafts, signer);
-            let mut saved =
+        let (mut last, mut not_sent) = (None, NotSent::default());
+        for drafts in drafts.chunks(at_once).map(<[_]>::to_vec) {
+            let save = move |room: &mut LiveRoom, signer: &mut Signer| {
+                save_all(room, drafts, not_sent, signer)
+            };
+            let saved;
+            (saved, not_sent) =
                 self.run_signing(room, (Priority::Live, false), Need::Optional, save).await?;
-            refused += count - saved.len();
-            last = saved.pop().or(last);
+            last = saved.or(last);
         }
         if let Some(last) = last {
             self.replicas.save_copies_with_past(&last).await?;
         }
-        Ok(refused)
+        Ok(not_sent)
     }
 
     /// Whether a request is a retry of one whose event is in our copy of the room.
@@ -236,7 +236,10 @@ impl Author {
             let unsigned = room.present().draft(draft)?;
             signer.admit(room, unsigned)
         };
-        self.run_signing(room, (Priority::Join, false), Need::Optional, save).await
+        // The policy server of a room that we have left may be gone, and need not answer us.
+        let has_left = room.run(Priority::Join, crate::rooms::is_out).await?;
+        let need = if has_left { Need::Optional } else { Need::Required };
+        self.run_signing(room, (Priority::Join, false), need, save).await
     }
 
     /// Saves an event of ours that another server has signed too, unless it would undo what has come
@@ -362,15 +365,32 @@ fn priority_of(draft: &Draft) -> Priority {
     if is_own && draft.event_type == "m.room.member" { Priority::Join } else { Priority::Live }
 }
 
-/// Saves the events for those of the drafts that can be sent.
+/// How many of some drafts have made no event.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct NotSent {
+    /// These never can.
+    pub refused: usize,
+    /// These have to be chosen anew.
+    pub outdated: usize,
+}
+
+/// Saves the events for those of the drafts that can be sent, and returns the last. It counts the others.
 fn save_all(
     room: &mut LiveRoom,
     drafts: Vec<Draft>,
+    mut not_sent: NotSent,
     signer: &mut Signer,
-) -> Result<Vec<Pdu>, JobError> {
-    use JobError::{Forbidden, Invalid, Malformed};
-    let outcomes = drafts.into_iter().map(|draft| save_once(room, draft, None, signer));
-    outcomes.filter(|it| !matches!(it, Err(Forbidden(_) | Malformed(_) | Invalid(_)))).collect()
+) -> Result<(Option<Pdu>, NotSent), JobError> {
+    use JobError::{Forbidden, Invalid, Malformed, Outdated};
+    let mut last = None;
+    for draft in drafts {
+        match save_once(room, draft, None, signer) {
+            Err(Forbidden(_) | Malformed(_) | Invalid(_)) => not_sent.refused += 1,
+            Err(Outdated) => not_sent.outdated += 1,
+            saved => last = Some(saved?),
+        }
+    }
+    Ok((last, not_sent))
 }
 
 /// Saves the event for a draft, unless an earlier request has. The event and its transaction are

@@ -10,14 +10,17 @@
 //! If a request ends before its event can have left, its retry makes a new one. The plan of a restriction
 //! then stays as *unsent*, because that retry must still give way to what has superseded the first request.
 //! The retry of a request from before that one has not, so each such plan names those that it found.
+//!
+//! A crash leaves no such note. But an event that a held room is to save leaves only after its commit. So if this
+//! disk has lost nothing since the plan was written, and the room lacks that event, it has not left either.
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
-use roomstate_store::Database;
 use roomstate_store::copied::{self, PLANS};
+use roomstate_store::{Database, intact_stretch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
@@ -26,6 +29,7 @@ use super::retries::{self, Transaction};
 use super::signer::{Signer, has_past};
 use super::{Author, admit, draft_of, save_once, sign_alone};
 use crate::policy_server::Need;
+use crate::rooms::{membership_of, restricts};
 use crate::{Condition, Draft, JobError, LiveRoom, Priority, RoomHandle, policy};
 
 /// How many earlier requests for its entry a plan names.
@@ -53,6 +57,8 @@ pub struct Plan {
     pub(super) is_unsent: bool,
     /// The transactions that had plans for the same entry when this restriction was first asked for.
     pub(super) predecessors: Vec<String>,
+    /// The [stretch without a loss](intact_stretch) in which a room that lacks the event proves that it has not left.
+    pub(super) stretch: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,6 +72,8 @@ struct StoredPlan {
     is_unsent: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     predecessors: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    stretch: Option<u64>,
 }
 
 /// The servers to which a member hands an event.
@@ -306,7 +314,14 @@ impl Planner {
         priority: Priority,
         draft: Draft,
     ) -> Result<(Pdu, bool), JobError> {
-        let (earlier, planner) = (self.stored().await?, self.clone());
+        let (mut earlier, planner) = (self.stored().await?, self.clone());
+        if let Some(plan @ Plan { stretch: Some(_), .. }) = &mut earlier {
+            // Loading the room may bring a loss to light.
+            room.run(priority, |room| room.require_serving()).await?;
+            let present =
+                self.with_row(|records, _| intact_stretch(records, rand::random())).await?;
+            plan.is_unsent |= plan.stretch == Some(present);
+        }
         let choose = move |room: &mut LiveRoom| planner.choose(room, earlier, draft);
         let Some((event, is_new)) = room.run(priority, choose).await? else {
             return self.refuse_for_good().await.and(Err(JobError::forbidden(SUPERSEDED)));
@@ -357,7 +372,14 @@ impl Planner {
         let unsent = Unsent(is_new.then(|| self.clone()));
         let write = move |records: &mut Database, key: &[u8]| {
             let predecessors = predecessors_of(records, key, &plan.event)?;
-            let json = Plan { predecessors, ..plan }.to_row()?;
+            // An invite may be handed to its user's server first. A late restriction has to be asked for anew.
+            let waits_for_commit = is_new
+                && plan.elsewhere.is_none()
+                && membership_of(&plan.event).as_deref() != Some("invite")
+                && !restricts(&plan.event);
+            let stretch =
+                waits_for_commit.then(|| intact_stretch(records, rand::random())).transpose()?;
+            let json = Plan { predecessors, stretch, ..plan }.to_row()?;
             Ok((copied::renew(records, PLANS, key, json)?, unsent))
         };
         let (row, mut unsent) = self.with_row(write).await?;
@@ -418,7 +440,14 @@ impl Plan {
     }
 
     fn of(event: Pdu, elsewhere: Option<Elsewhere>) -> Self {
-        Self { event, elsewhere, is_void: false, is_unsent: false, predecessors: Vec::new() }
+        Self {
+            event,
+            elsewhere,
+            is_void: false,
+            is_unsent: false,
+            predecessors: Vec::new(),
+            stretch: None,
+        }
     }
 
     fn overtaken() -> JobError {
@@ -442,15 +471,15 @@ impl Plan {
     }
 
     pub(super) fn read(row: &[u8]) -> Result<Self, JobError> {
-        let StoredPlan { version, event, elsewhere, is_void, is_unsent, predecessors } =
+        let StoredPlan { version, event, elsewhere, is_void, is_unsent, predecessors, stretch } =
             serde_json::from_slice(row).map_err(JobError::internal)?;
         let event = Pdu::parse_stored(event.as_bytes(), version).map_err(JobError::internal)?;
-        Ok(Self { event, elsewhere, is_void, is_unsent, predecessors })
+        Ok(Self { event, elsewhere, is_void, is_unsent, predecessors, stretch })
     }
 
     pub(super) fn to_row(&self) -> serde_json::Result<Vec<u8>> {
         let (version, event) = (self.event.version(), self.event.to_json());
-        let Self { elsewhere, is_void, is_unsent, predecessors, .. } = self.clone();
+        let Self { elsewhere, is_void, is_unsent, predecessors, stretch, .. } = self.clone();
         serde_json::to_vec(&StoredPlan {
             version,
             event,
@@ -458,6 +487,7 @@ impl Plan {
             is_void,
             is_unsent,
             predecessors,
+            stretch,
         })
     }
 }

@@ -281,6 +281,7 @@ pub(super) async fn ancestry(
     let sender = request.sender();
     let job = move |room: &mut LiveRoom| {
         room.require_may_witness()?;
+        room.present().require_none_after_removal(&sender.name, &events)?;
         match room.present().access(&sender.name)? {
             Access::None => Err(JobError::forbidden("your server may not read that room")),
             _ if let [entry] = of[..]
@@ -312,6 +313,10 @@ pub(super) async fn shown(
     let job = move |room: &mut LiveRoom| {
         room.require_may_witness()?;
         room.present().require_some_access(&sender.name)?;
+        room.present().require_none_after_removal(
+            &sender.name,
+            &[&asked.events[..], &asked.heads].concat(),
+        )?;
         super::shown::judge(room, sender, &asked)
     };
     Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))

@@ -237,6 +237,7 @@ impl SavedJoin {
     pub(super) fn store(&self, records: &mut Database) -> io::Result<()> {
         let key = self.status.room_id.as_bytes();
         records.delete(SIGNED_TABLE, key)?;
+        crate::own_users::note_in(records, &self.status.user)?;
         copied::put(records, JOINS, key, &serde_json::to_vec(self)?)
     }
 }

@@ -12,6 +12,7 @@ impl From<Unwanted> for MemberError {
         match unwanted {
             Unwanted::Forbidden(reason) => Self::Forbidden(reason),
             Unwanted::Invalid(reason) => Self::Invalid(reason.into()),
+            Unwanted::Outdated => Self::Outdated,
         }
     }
 }

@@ -28,6 +28,9 @@ pub enum MemberError {
     /// The state at hand lacks an event that this server has made. It becomes a 503.
     #[error("this server's view of that room still lacks one of its own events")]
     LacksOwnEvent,
+    /// The entry that a draft was to replace has changed. It becomes a 503.
+    #[error("that entry has changed meanwhile")]
+    Outdated,
     /// Too many events are on their way. It becomes a 429.
     #[error("too many of this server's events are on their way into that room")]
     OutboxFull,
@@ -116,6 +119,7 @@ impl From<MemberError> for MatrixError {
             MemberError::Held(_)
             | MemberError::Unanswered(_)
             | MemberError::BehindRefused
+            | MemberError::Outdated
             | MemberError::LacksOwnEvent
             | MemberError::Lost
             | MemberError::Stopping

@@ -31,6 +31,15 @@ impl Member {
             None => self.plan_on_heads(draft, planner).await?,
         };
         let event = match made {
+            // That server may have lost it, or closed it after a decline that reached nobody.
+            Made::InForce(event) if transaction.is_none() => {
+                countersign(
+                    event
+                        .try_sign(self.services.client.signing_key())
+                        .map_err(MemberError::from)?,
+                )
+                .await?
+            }
             Made::InForce(event) => event,
             Made::New(event) => {
                 let event = countersign(event).await?;

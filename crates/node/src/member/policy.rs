@@ -39,6 +39,11 @@ impl Member {
         self.write(|_, _, view| Ok(view.progress.has_policy.replace(true))).await.map(drop)
     }
 
+    /// A user's event that another server is to take, with the policy server's signature if it needs that.
+    pub async fn approved(&self, event: Pdu) -> Result<Pdu, MemberError> {
+        Ok(self.with_policy_signature(&event, Need::Required).await?.unwrap_or(event))
+    }
+
     /// A new event with the signature of the room's policy server, unless it needs none.
     pub(super) async fn with_policy_signature(
         &self,

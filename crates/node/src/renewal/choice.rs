@@ -9,7 +9,7 @@ use roomstate_room::SERVER_ACL;
 use super::view::{Key, LEVELS, RoomView, State};
 use crate::author::draft_of;
 use crate::rooms::{Levels, membership_of};
-use crate::{Draft, JobError};
+use crate::{Condition, Draft, JobError};
 
 pub(super) const MEMBER: &str = "m.room.member";
 /// The entries other than bans that keep somebody out.
@@ -111,9 +111,14 @@ pub(super) async fn was_dropped(
     Ok(true)
 }
 
-/// The entry as `sender` sends it again. A setting that has come without its content cannot be.
-pub(super) fn renewal_of(entry: &Pdu, sender: &str) -> Option<Draft> {
-    let draft = Draft { sender: sender.into(), ..draft_of(entry) };
+/// The entry as `sender` sends it again, in place of the `present` one. A setting that has come without its content cannot be.
+pub(super) fn renewal_of(entry: &Pdu, present: Option<&Pdu>, sender: &str) -> Option<Draft> {
+    // Nobody can lift a ban that has been dropped, and its user must not put the new one off by changing its name.
+    let condition = match is_ban(entry) && !present.is_some_and(is_ban) {
+        true => Condition::RulesAlone,
+        false => Condition::InPlaceOf(present.map(Pdu::id)),
+    };
+    let draft = Draft { sender: sender.into(), condition, ..draft_of(entry) };
     if !is_ban(entry) {
         return entry.is_whole().then_some(draft);
     }

@@ -27,8 +27,8 @@ use utoipa::ToSchema;
 use self::choice::{MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
 use self::unconfirmed::Unconfirmed;
 use self::view::{Key, LEVELS, RoomView, Snapshot};
-use crate::author::draft_of;
 use crate::author::retries::{Digest, Turns, digest};
+use crate::author::{NotSent, draft_of};
 use crate::directory::Directory;
 use crate::member::Members;
 use crate::{Author, Draft, JobError, Records, Stop};
@@ -78,6 +78,9 @@ struct Row {
     before: Snapshot,
     /// Unknown until its request has succeeded.
     removal: Option<EventId>,
+    /// The event that the request has made although it has failed, once that is known.
+    #[serde(default)]
+    left: Option<EventId>,
 }
 
 impl Renewals {
@@ -130,7 +133,7 @@ impl Renewals {
         }
         let (request, before) = (fingerprint(draft), view.snapshot().await?);
         let (id, room_id) = (rand::random(), room_id.clone());
-        let row = Row { id, room_id, key, request, before, removal: None };
+        let row = Row { id, room_id, key, request, before, removal: None, left: None };
         let renewal = Renewal { renewals: self.clone(), row: Some(row.clone()) };
         self.store(row).await.map(|()| Some(renewal))
     }
@@ -147,13 +150,13 @@ impl Renewals {
     }
 
     /// Sees to a row, and deletes it. The receiver hears of that.
-    fn start(&self, row: Row, tally: Arc<Mutex<Renewed>>) -> oneshot::Receiver<()> {
+    fn start(&self, mut row: Row, tally: Arc<Mutex<Renewed>>) -> oneshot::Receiver<()> {
         let (renewals, (done, until_done)) = (self.clone(), oneshot::channel());
         let request = row.removal.is_none().then(|| digest(&(&row.room_id, &row.key, row.request)));
         let mut has_work = request.is_none_or(|it| self.unconfirmed.begin(it));
         self.stop.spawn(async move {
             while has_work {
-                renewals.renew_patiently(&row, &tally).await;
+                renewals.renew_patiently(&mut row, &tally).await;
                 has_work = request.is_some_and(|it| !renewals.unconfirmed.end(it));
             }
             let _ = renewals.records.run(move |records| records.delete(TABLE, &row.id)).await;
@@ -163,7 +166,7 @@ impl Renewals {
     }
 
     /// Tries until the renewal is done, or can never be.
-    async fn renew_patiently(&self, row: &Row, tally: &Mutex<Renewed>) {
+    async fn renew_patiently(&self, row: &mut Row, tally: &Mutex<Renewed>) {
         let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
         loop {
             let sent_before = tally.lock().sent;
@@ -181,21 +184,23 @@ impl Renewals {
         }
     }
 
-    async fn renew(&self, row: &Row, tally: &Mutex<Renewed>) -> Result<(), JobError> {
-        let _turn = self.turns.take(digest(&row.room_id)).await;
+    async fn renew(&self, row: &mut Row, tally: &Mutex<Renewed>) -> Result<(), JobError> {
         let view = self.view(&row.room_id)?;
-        let event = match row.removal {
-            Some(id) => view.events(vec![id]).await?,
-            None => {
-                let mut entry = view.present_entries(vec![row.key.clone()]).await?;
-                entry.retain(|it| fingerprint(&draft_of(it)) == row.request);
-                entry
-            }
+        let id = match row.removal {
+            Some(id) => Some(id),
+            None => self.find_left(&view, row).await?,
         };
-        let Some(event) = event.into_iter().next() else { return Ok(()) };
+        let _turn = self.turns.take(digest(&row.room_id)).await;
+        let Some(event) = view.events(Vec::from_iter(id)).await?.pop() else { return Ok(()) };
         let Some(removal) = Removal::of(&view, event).await? else { return Ok(()) };
         tally.lock().refused = 0;
-        let mut pass = Pass { view: &view, removal: &removal, tally, handled: HashSet::new() };
+        let mut pass = Pass {
+            view: &view,
+            removal: &removal,
+            tally,
+            handled: HashSet::new(),
+            is_outdated: false,
+        };
         for ids in row.before.unmerged.chunks(BATCH) {
             pass.renew(view.events(ids.into()).await?).await?;
         }
@@ -210,11 +215,29 @@ impl Renewals {
                 pass.renew(view.entries(&state, keys.into()).await?).await?;
             }
         }
-        Ok(())
+        if pass.is_outdated { Err(JobError::Outdated) } else { Ok(()) }
+    }
+
+    /// The event of a request that has failed. It is noted, since a later one may soon take its place in the state.
+    async fn find_left(&self, view: &RoomView, row: &mut Row) -> Result<Option<EventId>, JobError> {
+        let entry = view.present_entries(vec![row.key.clone()]).await?.pop();
+        let found = entry.filter(|it| fingerprint(&draft_of(it)) == row.request).map(|it| it.id());
+        if found.is_some() && found != row.left {
+            row.left = found;
+            self.store(row.clone()).await?;
+        }
+        Ok(row.left)
     }
 }
 
 impl Renewal {
+    /// Says that the request has failed after it had made this event.
+    pub async fn note_left(mut self, event: EventId) -> Result<(), JobError> {
+        let Some(row) = &mut self.row else { return Ok(()) };
+        row.left = Some(event);
+        self.renewals.store(row.clone()).await
+    }
+
     /// Renews what the `removal` puts at risk. A long renewal goes on after this has returned.
     pub async fn run(mut self, removal: &Pdu) -> Result<Option<Renewed>, JobError> {
         let Some(row) = &mut self.row else { return Ok(None) };
@@ -245,6 +268,8 @@ struct Pass<'a> {
     removal: &'a Removal,
     tally: &'a Mutex<Renewed>,
     handled: HashSet<Key>,
+    /// Whether an entry has changed before its renewal was made, so that another pass must look at it.
+    is_outdated: bool,
 }
 
 impl Pass<'_> {
@@ -258,21 +283,23 @@ impl Pass<'_> {
         let present = self.view.present_entries(entries.iter().map(key_of).collect()).await?;
         let (mut drafts, mut blanks) = (Vec::new(), 0);
         for entry in &entries {
-            let entry = match present.iter().find(|it| key_of(it) == key_of(entry)) {
+            let present = present.iter().find(|it| key_of(it) == key_of(entry));
+            let entry = match present {
                 Some(present) if self.removal.endangers(present) => present,
                 Some(present) if !was_dropped(self.view, entry, present).await? => continue,
                 _ => entry,
             };
-            match renewal_of(entry, self.removal.event.sender()) {
+            match renewal_of(entry, present, self.removal.event.sender()) {
                 Some(draft) => drafts.push(draft),
                 None => blanks += 1,
             }
         }
         let count = drafts.len();
-        let refused = self.view.send_all(drafts).await?;
+        let NotSent { refused, outdated } = self.view.send_all(drafts).await?;
+        self.is_outdated |= outdated > 0;
         let mut tally = self.tally.lock();
         (tally.sent, tally.refused) =
-            (tally.sent + count - refused, tally.refused + refused + blanks);
+            (tally.sent + count - refused - outdated, tally.refused + refused + blanks);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::wire::MAX_CHUNKS;
 use serde::{Deserialize, Serialize};
 
+use crate::author::NotSent;
 use crate::member::{Member, MemberError};
 use crate::rooms::banned_users;
 use crate::{Author, Draft, JobError, LiveRoom, Priority, RoomHandle};
@@ -126,12 +127,11 @@ impl RoomView {
         }
     }
 
-    /// Returns how many of the drafts can never be sent.
-    pub async fn send_all(&self, drafts: Vec<Draft>) -> Result<usize, JobError> {
+    pub async fn send_all(&self, drafts: Vec<Draft>) -> Result<NotSent, JobError> {
         match self {
             Self::Resident(room, author) => author.send_all(room, drafts).await,
             Self::Member(member) => {
-                let mut refused = 0;
+                let mut not_sent = NotSent::default();
                 for draft in drafts {
                     member.until_outbox_has_room().await?;
                     match member.send(draft, None).await {
@@ -139,14 +139,15 @@ impl RoomView {
                             MemberError::Forbidden(_)
                             | MemberError::Refused(..)
                             | MemberError::Invalid(_),
-                        ) => refused += 1,
+                        ) => not_sent.refused += 1,
                         Err(MemberError::PolicyServer(it)) if it.retry_after().is_none() => {
-                            refused += 1
+                            not_sent.refused += 1
                         }
+                        Err(MemberError::Outdated) => not_sent.outdated += 1,
                         sent => drop(sent?),
                     }
                 }
-                Ok(refused)
+                Ok(not_sent)
             }
         }
     }
@@ -161,15 +162,7 @@ async fn serving<T: Send + 'static>(
 }
 
 fn present_entries(room: &mut LiveRoom, keys: &[Key]) -> Result<Vec<Pdu>, JobError> {
-    let (state, unmerged) =
-        (room.present().state_with_own()?, room.present().restricting_entries()?);
-    let mut entries = Vec::new();
-    for (event_type, state_key) in keys {
-        let restriction = room.positions_of(event_type, state_key, unmerged.iter().copied()).pop();
-        let id = restriction.map(|it| room.id_at(it));
-        if let Some(id) = id.or_else(|| room.get(state, event_type, state_key)) {
-            entries.push(room.held(&id)?);
-        }
-    }
-    Ok(entries)
+    keys.iter()
+        .filter_map(|(kind, key)| room.present().entry_in_force(kind, key).transpose())
+        .collect()
 }

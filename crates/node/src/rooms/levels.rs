@@ -1,6 +1,8 @@
 //! What a room's power levels let a user do.
 
-use roomstate_event::{Pdu, json};
+use std::collections::{HashMap, HashSet};
+
+use roomstate_event::{Pdu, RoomVersion, json};
 use roomstate_room::{Position, Power, Reach, Room, RoomError};
 use roomstate_store::Database;
 
@@ -9,12 +11,83 @@ const DEFAULT_REDACT_LEVEL: i64 = 50;
 const DEFAULT_STATE_LEVEL: i64 = 50;
 
 /// A room's power levels, if it has any.
-pub(crate) struct Levels<'a> {
-    pub levels: Option<&'a Pdu>,
-    pub create: &'a Pdu,
+pub(crate) struct Levels<'a, Content = Pdu> {
+    pub levels: Option<&'a Content>,
+    pub create: &'a Content,
 }
 
-impl Levels<'_> {
+/// The content of the power levels or of the create event.
+pub(crate) trait Readable {
+    fn version(&self) -> RoomVersion;
+    /// The JSON of a field.
+    fn named(&self, name: &str) -> Option<&str>;
+    /// The JSON of an entry of `users` or `events`.
+    fn listed(&self, list: &str, name: &str) -> Option<&str>;
+    fn is_created_by(&self, user: &str) -> bool;
+}
+
+impl Readable for Pdu {
+    fn version(&self) -> RoomVersion {
+        self.version()
+    }
+
+    fn named(&self, name: &str) -> Option<&str> {
+        json::get(self.content(), name)
+    }
+
+    fn listed(&self, list: &str, name: &str) -> Option<&str> {
+        json::get(self.named(list)?, name)
+    }
+
+    fn is_created_by(&self, user: &str) -> bool {
+        creators(self).iter().any(|creator| creator == user)
+    }
+}
+
+/// Such a content, searched once for many questions.
+pub(crate) struct Indexed {
+    version: RoomVersion,
+    /// By list and name. The other fields are in the list "".
+    fields: HashMap<&'static str, HashMap<String, String>>,
+    creators: HashSet<String>,
+}
+
+impl From<&Pdu> for Indexed {
+    fn from(event: &Pdu) -> Self {
+        let index = |list: &'static str| {
+            let object = if list.is_empty() { Some(event.content()) } else { event.named(list) };
+            let members =
+                object.filter(|it| it.starts_with('{')).into_iter().flat_map(json::members);
+            (list, members.map(|(name, value)| (name.into(), value.into())).collect())
+        };
+        let creators = event.is_create().then(|| creators(event)).into_iter().flatten().collect();
+        Self {
+            version: event.version(),
+            fields: ["", "users", "events"].map(index).into(),
+            creators,
+        }
+    }
+}
+
+impl Readable for Indexed {
+    fn version(&self) -> RoomVersion {
+        self.version
+    }
+
+    fn named(&self, name: &str) -> Option<&str> {
+        self.listed("", name)
+    }
+
+    fn listed(&self, list: &str, name: &str) -> Option<&str> {
+        self.fields.get(list)?.get(name).map(String::as_str)
+    }
+
+    fn is_created_by(&self, user: &str) -> bool {
+        self.creators.contains(user)
+    }
+}
+
+impl<Content: Readable> Levels<'_, Content> {
     /// Whether a joined user may send a message of this type.
     pub fn lets_send(&self, user: &str, event_type: &str) -> bool {
         let needed = self.listed("events", event_type).or(self.named("events_default"));
@@ -75,16 +148,15 @@ impl Levels<'_> {
     /// Whether a user is above all power levels, so that nobody can remove it.
     pub fn outranks_levels(&self, user: &str) -> bool {
         (self.levels.is_none() || self.create.version().privileged_creators())
-            && creators(self.create).iter().any(|creator| creator == user)
+            && self.create.is_created_by(user)
     }
 
     pub(super) fn named(&self, name: &str) -> Option<Power> {
-        Power::read(json::get(self.levels?.content(), name)?, self.create.version())
+        Power::read(self.levels?.named(name)?, self.create.version())
     }
 
     fn listed(&self, list: &str, name: &str) -> Option<Power> {
-        let list = json::get(self.levels?.content(), list)?;
-        Power::read(json::get(list, name)?, self.create.version())
+        Power::read(self.levels?.listed(list, name)?, self.create.version())
     }
 }
 

@@ -82,10 +82,12 @@ pub(crate) use self::outdated::last_own_join;
 pub use self::outdated::{Act, Sign, note_sign, require_current, until_current};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_out};
-pub use self::own_place::{remaining_without_us, require_not_left_behind};
+pub use self::own_place::{other_servers, remaining_without_us, require_not_left_behind};
 pub use self::preload::{preload, preload_residents};
 pub(crate) use self::present::{ACL, Unwanted, require_harmless};
-pub use self::present::{Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry};
+pub use self::present::{
+    Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry, acl_allows,
+};
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
 pub(crate) use self::stuck::Lacked;
 pub use self::stuck::{is_stuck, require_not_stuck};

@@ -53,7 +53,7 @@ pub fn require_not_left_behind(room: &mut LiveRoom) -> Result<(), JobError> {
 }
 
 /// Some of the other servers that are in the room.
-pub(super) fn other_servers(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+pub fn other_servers(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
     let (state, mut names) = (room.present().state()?, Vec::new());
     for name in room.joined_servers(state) {
         if names.len() < MAX_SERVERS

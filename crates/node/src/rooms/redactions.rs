@@ -6,13 +6,15 @@
 //! A room that is catching up judges none, since it may lack the ban of a redaction's sender. Nor
 //! does the order in which it got its events mean anything, for any server can influence that.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, StateId};
 use roomstate_store::{Database, transactions};
 
-use super::levels::{Levels, cited_reach};
+use super::levels::{Indexed, Levels, cited_reach};
 use super::{LiveRoom, member_erasures};
 use crate::JobError;
 
@@ -287,24 +289,30 @@ fn first_demotions(
         (Vec::from_iter(line.by_ref().take(MAX_EARLIER_LEVELS)), line.next())
     };
     let beyond = older.map(|it| room.last_unaware(it, messages)).unwrap_or_default();
-    let read = |room: &mut LiveRoom, it| room.event_at(it).map(|event| (it, event));
-    let recent = recent.into_iter().map(|it| read(room, it)).collect::<Result<Vec<_>, _>>()?;
-    let (create, mut losses) = (room.event_at(Position::FIRST)?, Vec::new());
+    let (create, mut indexed) = (Indexed::from(&room.event_at(Position::FIRST)?), BTreeMap::new());
+    let mut losses = Vec::new();
     for (index, &position) in messages.iter().enumerate() {
         let (message, cited) =
             (room.event_at(position)?, room.cited_at(position, (POWER_LEVELS, "")));
         // It goes by the type, since only some witnesses may have the whole copy.
         let cited = cited.filter(|_| message.event_type() == "m.room.redaction");
-        let reach =
-            |levels: &Pdu| Levels { levels: Some(levels), create: &create }.reach(message.sender());
-        let had = cited.map(|it| room.event_at(it)).transpose()?.map(|it| reach(&it));
-        let takes_right = |(_, levels): &&(Position, Pdu)| {
-            !Levels { levels: Some(levels), create: &create }
-                .lets_send(message.sender(), message.event_type())
-                || had.is_some_and(|had| reach(levels) < had)
+        let line = recent.iter().copied().chain(beyond.get(index).copied().flatten());
+        // Each message may cite other levels, which must not all stay in memory.
+        if indexed.len() > 2 * MAX_EARLIER_LEVELS {
+            indexed.retain(|it, _| recent.contains(it));
+        }
+        for it in line.clone().chain(cited) {
+            if let Entry::Vacant(entry) = indexed.entry(it) {
+                entry.insert(Indexed::from(&room.event_at(it)?));
+            }
+        }
+        let levels = |it: Position| Levels { levels: indexed.get(&it), create: &create };
+        let had = cited.map(|it| levels(it).reach(message.sender()));
+        let takes_right = |&it: &Position| {
+            !levels(it).lets_send(message.sender(), message.event_type())
+                || had.is_some_and(|had| levels(it).reach(message.sender()) < had)
         };
-        let beyond = beyond.get(index).copied().flatten().map(|it| read(room, it)).transpose()?;
-        losses.push(recent.iter().chain(&beyond).take_while(takes_right).last().map(|it| it.0));
+        losses.push(line.take_while(takes_right).last());
     }
     Ok(losses)
 }

@@ -25,9 +25,13 @@ timers! {
     greeting_pace: Duration = millis(500),
     /// One that has failed is repeated after these pauses, which grow gently.
     greeting_retry: RangeInclusive<Duration> = secs(1)..=secs(600),
-    /// A kick or a ban is offered to its user's server after these pauses, since that server is
-    /// not in the room and nothing else will tell it.
-    removal_notice: [Duration; 4] = [secs(0), secs(2), secs(10), secs(60)],
+    /// A kick or a ban is offered to its user's server for this long, if that server is not in the room
+    /// and nothing else will tell it.
+    removal_notice: Duration = secs(7 * 24 * 3600),
+    /// An open invite is looked at again after a quarter of its age, within these bounds.
+    invite_looks: RangeInclusive<Duration> = secs(2)..=secs(300),
+    /// From this age on, an invite that its sender disowns is hidden from its user.
+    invite_settles: Duration = secs(10),
     /// A template or a page of history is waited for this long. Synapse waits as long for a
     /// template, so servers this slow get by.
     slowest_answer: Duration = secs(20),

@@ -10,6 +10,7 @@ use roomstate_matrix::{Change, change_through};
 use roomstate_node::JobError;
 use roomstate_node::join::SavedJoin;
 use roomstate_protocol::Timers;
+use roomstate_protocol::join::ChosenBy;
 
 use crate::Server;
 
@@ -78,10 +79,13 @@ async fn enforce(server: Arc<Server>, room_id: RoomId) {
     let _ = store(&server, &room_id, None).await;
 }
 
-/// A member fetches a history only to check on its witnesses, which must not be cut short.
+/// Only the operator's witnesses lift the limit. A user who picks the room picks its notaries too, and since the check
+/// on those must not be cut short, the whole join is given up.
 fn fetching_join(server: &Server, room_id: &RoomId) -> Option<SavedJoin> {
     let saved = server.joins.get(room_id).ok()?.saved()?;
-    (server.joins.is_fetching(room_id) && saved.status.witnesses.is_empty()).then_some(saved)
+    let is_limited =
+        saved.status.witnesses.is_empty() || saved.status.chosen_by == Some(ChosenBy::Room);
+    (server.joins.is_fetching(room_id) && is_limited).then_some(saved)
 }
 
 async fn store(server: &Server, room_id: &RoomId, size: Option<u64>) -> Result<(), JobError> {

@@ -6,6 +6,7 @@ mod backup;
 mod browse;
 mod compare;
 mod deletion;
+mod early_answers;
 mod entries;
 mod events;
 pub(crate) mod explain;
@@ -16,7 +17,7 @@ mod inspector;
 mod joins;
 mod keys;
 mod lines;
-mod long_polls;
+pub(crate) mod long_polls;
 mod losses;
 mod member;
 mod members;
@@ -102,7 +103,10 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
     let description = openapi::complete(description);
     guarded
         .route_layer(middleware::from_fn_with_state(server.clone(), unresolvable::never_deny_known))
-        .route_layer(middleware::from_fn_with_state(long_polls::places(server), long_polls::limit))
+        .route_layer(middleware::from_fn_with_state(
+            long_polls::places(server.settings().limits.connections, "`limits.connections`"),
+            long_polls::limit,
+        ))
         .route("/openapi.json", get(async move || Json(description)))
         .route("/inspector/verifier.wasm", get(inspector::verifier))
         .merge(inspector::routes())

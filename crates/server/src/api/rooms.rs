@@ -13,6 +13,7 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{MEMBER, Stripped, change_as_member};
 use roomstate_node::member::MemberError;
+use roomstate_node::own_users;
 use roomstate_node::renewal::Renewed;
 use roomstate_node::rooms::Claim;
 use roomstate_node::{Draft, NewRoom, Priority, RoomHandle, Standing};
@@ -248,7 +249,10 @@ pub(super) async fn create(
     let version = room_version.unwrap_or(RoomVersion::V12);
     let join_rule = join_rule.unwrap_or_else(|| "public".into());
     let new = NewRoom { creator, version, join_rule, name, creation_content };
-    let (room, events, copies) = server.author().create_room(new, txn_id.as_deref()).await?;
+    let author = server.author().clone();
+    // A client that hangs up must not leave half a room.
+    let creating = async move { Ok(author.create_room(new, txn_id.as_deref()).await?) };
+    let (room, events, copies) = roomstate_node::errors::detached(creating).await?;
     for warning in &warnings {
         tracing::warn!(room = room.room_id().as_str(), "{warning}");
     }
@@ -321,8 +325,61 @@ pub(super) async fn send_event(
     txn_id: Option<&str>,
     renews_bans: bool,
 ) -> Result<(Pdu, usize, Option<Renewed>), MatrixError> {
+    if draft.event_type != MEMBER {
+        return send_and_renew(server, room_id, draft, txn_id, renews_bans).await;
+    }
+    let (server, room_id, own_id) = (server.clone(), room_id.clone(), txn_id.map(String::from));
+    let sending = async move {
+        let txn_id = own_id.as_deref();
+        let send =
+            || Box::pin(send_and_renew(&server, &room_id, draft.clone(), txn_id, renews_bans));
+        let sent = match send().await {
+            Err(refusal)
+                if refusal.status == 403 || refusal.errcode.starts_with("M_UNABLE_TO_") =>
+            {
+                Box::pin(super::early_answers::join(
+                    &server,
+                    &room_id,
+                    (&draft, txn_id),
+                    refusal,
+                    send,
+                ))
+                .await
+            }
+            sent => sent,
+        };
+        let is_made = sent.as_ref().err().is_none_or(|it| it.field("event_id").is_some());
+        if is_made && draft.state_key.as_ref() == Some(&draft.sender) {
+            own_users::note(server.records(), &draft.sender).await?;
+        }
+        sent
+    };
+    // Other servers must hear how a membership has ended. Under a transaction, the retry sees to that.
+    if txn_id.is_some() { sending.await } else { roomstate_node::errors::detached(sending).await }
+}
+
+async fn send_and_renew(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    draft: Draft,
+    txn_id: Option<&str>,
+    renews_bans: bool,
+) -> Result<(Pdu, usize, Option<Renewed>), MatrixError> {
     let renewal = if renews_bans { server.renewals.prepare(room_id, &draft).await? } else { None };
-    let (event, copies) = send_alone(server, room_id, draft, txn_id).await?;
+    let (event, copies) = match send_alone(server, room_id, draft, txn_id).await {
+        Ok(sent) => sent,
+        Err(error) => {
+            // A member may yet give its event up.
+            let is_resident = server.members.in_charge(room_id).is_none();
+            let left = error.field("event_id").and_then(|it| it.as_str()?.parse().ok());
+            if let Some((renewal, left)) =
+                renewal.zip(left).filter(|_| is_resident && error.retry_after().is_some())
+            {
+                renewal.note_left(left).await?;
+            }
+            return Err(error);
+        }
+    };
     let renewed = match renewal {
         Some(renewal) => renewal.run(&event).await?,
         None => None,

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
-use roomstate_event::{EventId, RoomId, ServerName, server_of};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 use roomstate_matrix::{Change, Invite, MEMBER, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
 use roomstate_node::member::Member;
-use roomstate_node::rooms::remaining_without_us;
-use roomstate_node::{Condition, Draft, JobError, NewRoom, Priority, RoomHandle, errors};
+use roomstate_node::own_users;
+use roomstate_node::rooms::{membership_of, other_servers, remaining_without_us};
+use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 
@@ -100,9 +101,7 @@ impl roomstate_client::Host for UserHost {
     fn create_room(&self, mut new: NewRoom, drafts: Vec<Draft>) -> Outcome<RoomId> {
         self.with_server(async move |server| {
             server.keys().name_notaries(&mut new.creation_content, None).await?;
-            // Without an ID, the room of an earlier request that has failed would be taken for this one's.
-            let txn_id = format!("{:x}", rand::random::<u128>());
-            let (room, ..) = server.author().create_room_from(drafts, new, Some(&txn_id)).await?;
+            let (room, ..) = server.author().create_room_from(drafts, new, None).await?;
             Ok(room.room_id().clone())
         })
     }
@@ -118,8 +117,7 @@ impl roomstate_client::Host for UserHost {
     }
 
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis> {
-        // The display name follows the join, also if the client has hung up.
-        self.with_server(|server| errors::detached(join(server, room_id, draft, via)))
+        self.with_server(|server| join(server, room_id, draft, via))
     }
 
     fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()> {
@@ -133,12 +131,35 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
+    fn other_servers(&self, room_id: RoomId) -> Outcome<Vec<ServerName>> {
+        self.with_server(async move |server| {
+            if let Some(member) = server.members.in_charge(&room_id) {
+                return Ok(member.residents());
+            }
+            Ok(server.room(&room_id)?.run(Priority::Bulk, other_servers).await?)
+        })
+    }
+
+    fn unplaced_joins(&self) -> Vec<(RoomId, String)> {
+        let Ok(server) = self.server() else { return Vec::new() };
+        let is_unplaced = |it: &JoinStatus| {
+            it.error.is_none()
+                && server.rooms.get(&it.room_id).is_none()
+                && server.members.get(&it.room_id).is_none()
+        };
+        let statuses = server.joins.all().into_iter().filter_map(|it| it.status());
+        statuses.filter(is_unplaced).map(|it| (it.room_id, it.user)).collect()
+    }
+
     fn has_user_without_history(&self, user: String) -> Outcome<bool> {
         self.with_server(async move |server| {
-            let mut is_known =
-                server.joins.all().iter().filter_map(|it| it.status()).any(|it| it.user == user);
+            let mut is_known = own_users::has(server.records(), user.clone()).await?
+                || server.joins.all().iter().filter_map(|it| it.status()).any(|it| it.user == user);
+            // Anybody can invite a name. A kick or a ban may have followed a join from before that table.
+            let may_have_acted = |it: Pdu| membership_of(&it).as_deref() != Some("invite");
             for member in server.members.all().into_iter().filter(|it| it.ending().is_none()) {
-                is_known = is_known || member.entry(MEMBER, &user).await?.is_some();
+                is_known =
+                    is_known || member.entry(MEMBER, &user).await?.is_some_and(may_have_acted);
             }
             Ok(is_known)
         })
@@ -204,6 +225,7 @@ async fn join(
             .into_iter()
             .flat_map(|it| [it.status.sender].into_iter().chain(it.status.held_by)),
     );
+    via.extend(server.matrix.creators_named_in_invites(&room_id, &draft.sender));
     via.extend(server_of(&room_id).map(Into::into));
     let mut contacts = Vec::new();
     for name in via.into_iter().filter(|it| it != server.name() && HostPort::parse(it).is_some()) {
@@ -249,7 +271,8 @@ async fn join_as_newcomer(
 ) -> Result<bool, MatrixError> {
     server.rooms.require_not_deleted(room_id)?;
     // A room that the operator has brought in has no limit.
-    let is_new = server.joins.get(room_id).is_err() && server.rooms.get(room_id).is_none();
+    let has_join = server.joins.get(room_id).is_ok_and(|it| it.status().is_some());
+    let mut is_new = !has_join && server.rooms.get(room_id).is_none();
     if is_new && server.settings().witnesses.servers.is_empty() {
         fetch_limit::require_not_too_large(server, room_id).await?;
     }
@@ -263,6 +286,7 @@ async fn join_as_newcomer(
             ));
         }
         Err(JoinError::OtherUser { .. }) => {
+            is_new = false;
             send_event(server, room_id, draft.clone(), None, false).await?;
             server.joins.go_on(room_id, Stage::Verified).await?.boxed()
         }
@@ -271,6 +295,12 @@ async fn join_as_newcomer(
     if is_new {
         fetch_limit::watch(server, room_id).await?;
     }
+    // The verified join is signed before anything of the room is known, and has no display name.
+    let has_name = roomstate_event::json::get(&draft.content, "displayname").is_some();
+    let naming = match server.client_api.get().filter(|_| has_name) {
+        Some(clients) => Some(clients.owe_name(&draft.sender, room_id).await?),
+        None => None,
+    };
     server.replicas().save_records(None).await?;
     let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
     let is_member = server.members.taking_part(&room_id).is_some();
@@ -289,10 +319,8 @@ async fn join_as_newcomer(
         {
             roomstate_node::join::require_join_holds(&room, saved.events()?.0).await?;
         }
-        // The verified join is signed before anything of the room is known, and has no display name.
-        if roomstate_event::json::get(&draft.content, "displayname").is_some() {
-            let profile = Draft { condition: Condition::WhileJoined, ..draft };
-            let _ = send_event(&server, &room_id, profile, None, false).await;
+        if let Some(naming) = naming {
+            naming.send().await;
         }
         Ok(())
     });

@@ -66,6 +66,7 @@ impl Server {
     }
 
     async fn clear_deleted(self: &Arc<Self>, room_id: &RoomId) -> Result<(), MatrixError> {
+        self.matrix.forget_invites_to(room_id).await?;
         let (server, room_id) = (self.clone(), room_id.clone());
         errors::blocking(move || {
             server.matrix.forget(&room_id);

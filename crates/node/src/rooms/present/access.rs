@@ -386,6 +386,30 @@ impl Present<'_> {
         if self.may_read(server, id)? { Ok(()) } else { self.require_full_access(server) }
     }
 
+    /// Refuses a removed server that asks about events which follow its removal, and which it may not read.
+    pub fn require_none_after_removal(
+        &mut self,
+        server: &ServerName,
+        ids: &[EventId],
+    ) -> Result<(), JobError> {
+        let Access::UpTo(tips) = self.access(server)? else { return Ok(()) };
+        let [tips, events] = [&tips[..], ids]
+            .map(|ids| Vec::from_iter(ids.iter().filter_map(|id| self.room.position(id))));
+        let pairs = events
+            .iter()
+            .flat_map(|&event| tips.iter().flat_map(move |&tip| [[tip, event], [event, tip]]));
+        let order = self.room.precede(&Vec::from_iter(pairs));
+        let is_later = |(event, order): (&Position, &[bool])| {
+            let [follows, precedes] =
+                [0, 1].map(|side| order.iter().skip(side).step_by(2).any(|&it| it));
+            follows && !precedes && !tips.contains(event)
+        };
+        match events.iter().zip(order.chunks(2 * tips.len().max(1))).any(is_later) {
+            true => self.require_full_access(server),
+            false => Ok(()),
+        }
+    }
+
     /// Whether a server may read an event.
     pub fn may_read(&mut self, server: &str, id: &EventId) -> Result<bool, JobError> {
         Ok(match (self.access(server)?, self.room.position(id)) {

@@ -1,7 +1,7 @@
 //! What a new event must meet besides the rules. It is judged where the event is made, by the entries that
 //! the event cites, on residents and members alike. A check any earlier would be of a state that has moved.
 
-use roomstate_event::{Pdu, json};
+use roomstate_event::{EventId, Pdu, json};
 use roomstate_room::Reach;
 
 use super::acl;
@@ -30,6 +30,8 @@ pub enum Condition {
     /// A redaction of another user's event. Servers obey any redaction from the server of its target, so
     /// only this one can check the sender's power.
     PowerToRedact,
+    /// A state event that was chosen in view of this entry under its key, and must replace no other.
+    InPlaceOf(Option<EventId>),
 }
 
 /// Why this server does not make an event that the rules allow.
@@ -39,6 +41,8 @@ pub(crate) enum Unwanted {
     Forbidden(String),
     /// It becomes a 400.
     Invalid(&'static str),
+    /// The draft has to be chosen anew.
+    Outdated,
 }
 
 impl Condition {
@@ -74,6 +78,10 @@ impl Condition {
             | (Self::Unban, Some("ban")) => return Ok(()),
             (Self::PowerToRedact, _) if levels.reach(event.sender()) == Reach::Anybody => {
                 return Ok(());
+            }
+            (Self::InPlaceOf(id), _) => {
+                let replaced = entry(cited, event.event_type(), target).map(Pdu::id);
+                return (replaced == id).then_some(()).ok_or(Unwanted::Outdated);
             }
             (Self::WhileJoined | Self::Kick, _) => format!("{target} is not in the room"),
             (Self::Unban, _) => format!("{target} is not banned"),
@@ -151,6 +159,7 @@ mod tests {
             (WhileJoined, "no make no no no no"),
             (Kick, "no make make make no no"),
             (Unban, "no no no no no make"),
+            (InPlaceOf(None), "make no no no no no"),
         ];
         let (create, event) = (setting("m.room.create", "{}"), built(membership(USER, "leave")));
         for (condition, expected) in table {

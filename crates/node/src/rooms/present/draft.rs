@@ -32,6 +32,7 @@ impl From<Unwanted> for JobError {
         match unwanted {
             Unwanted::Forbidden(reason) => Self::Forbidden(reason),
             Unwanted::Invalid(reason) => Self::invalid(reason),
+            Unwanted::Outdated => Self::Outdated,
         }
     }
 }
@@ -97,18 +98,42 @@ impl Present<'_> {
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
         let condition = draft.condition;
         let event = self.draft_by_the_rules(draft)?;
-        // A restriction that no slot was left for counts as well.
-        let unmerged = match condition {
-            Condition::RulesAlone => None,
-            _ => self.unmerged_restriction_under(&event)?,
-        };
-        self.require_condition(condition, &event, None)?;
-        unmerged
-            .into_iter()
-            .try_for_each(|it| self.require_condition(condition, &event, Some(it)))?;
+        match condition {
+            Condition::RulesAlone => {}
+            Condition::InPlaceOf(_) => {
+                let entry =
+                    self.entry_in_force(event.event_type(), event.state_key().unwrap_or_default())?;
+                condition.require(
+                    &event,
+                    entry.as_slice(),
+                    &self.room.event_at(Position::FIRST)?,
+                )?;
+            }
+            _ => {
+                self.require_condition(condition, &event, None)?;
+                // A restriction that no slot was left for counts as well.
+                if let unmerged @ Some(_) = self.unmerged_restriction_under(&event)? {
+                    self.require_condition(condition, &event, unmerged)?;
+                }
+            }
+        }
         let redacted = event.redacts().map(|id| self.room.event(&id)).transpose()?.flatten();
         require_harmless(&event, redacted.as_ref())?;
         Ok(event)
+    }
+
+    /// The entry under a key, with our own events and the restrictions that are not merged yet.
+    pub(crate) fn entry_in_force(
+        &mut self,
+        event_type: &str,
+        key: &str,
+    ) -> Result<Option<Pdu>, JobError> {
+        let (state, unmerged) = (self.state_with_own()?, self.restricting_entries()?);
+        let restriction = self.room.positions_of(event_type, key, unmerged.into_iter()).pop();
+        let id = restriction
+            .map(|it| self.room.id_at(it))
+            .or_else(|| self.room.get(state, event_type, key));
+        id.map(|id| held(self.room, &id)).transpose()
     }
 
     /// Refuses unless an event meets a condition by the entries that it cites, with a `newer` one in place of its like.

@@ -36,6 +36,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::access::Access;
+pub use self::acl::allows as acl_allows;
 pub use self::condition::Condition;
 pub(crate) use self::condition::{ACL, Unwanted, require_harmless};
 pub use self::draft::Draft;

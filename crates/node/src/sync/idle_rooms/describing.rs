@@ -26,7 +26,7 @@ pub(in crate::sync) fn describe(
     if !room.is_whole()
         || room.require_serving().is_err()
         || !sync.has_recovered(recovered)
-        || room.redacted().len() > 0
+        || wants_content(room)?
         || Claim::of(room, 0)?.waiting > 0
     {
         return Ok(None);
@@ -93,4 +93,14 @@ fn list_servers(
         }
     }
     Ok(true)
+}
+
+/// Whether the room lacks a content that another server would give us. It never gets those that are hidden from us.
+fn wants_content(room: &mut LiveRoom) -> Result<bool, JobError> {
+    for event in Vec::from_iter(room.lacking_content_from(Default::default())) {
+        if !room.present().is_hidden_from_us(event)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -1,0 +1,13 @@
+# Joins at the same time took all places for rooms, the operator's too
+
+**How it showed.** With 20 places, 30 joins got 200, and the operator's new room got 429.
+
+**Found by.** A model that tested the client API.
+
+**Cause.** Only held rooms were counted.
+
+**Fix.** A join or a creation reserves its place first, and a join that has passed counts until its room is held. One user may have 320 under way.
+
+**Test.** The scenario `joins-at-once-leave-the-operator-s-places`.
+
+**Cost.** None known.

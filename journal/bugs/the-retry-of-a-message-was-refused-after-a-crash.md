@@ -1,0 +1,13 @@
+# After a crash, the retry of a harmless message got 403 for good
+
+**How it showed.** A server was killed between a message's plan and its event. A ban and a demotion followed, which the planned event would have undone.
+
+**Found by.** The simulation, and a model that listed what the documents admit.
+
+**Cause.** A retry could only follow its plan, since that event might have left.
+
+**Fix.** An event that a held room is to save leaves only after its commit. Its plan now names the disk's present stretch without a known loss, by a random number. If that still lasts and the room lacks the event, the retry makes a new one.
+
+**Test.** `planning::a_late_retry_of_a_message_undoes_no_ban`, which demanded the 403 and now does so only after a lost disk, and the scenario `retry-of-a-message-after-a-crash-is-sent`.
+
+**Cost.** A field in plans. The 403 stays for invites, which another server may have signed, for restrictions, and on members, whose list of transactions ends with the membership.
