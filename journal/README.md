@@ -207,6 +207,31 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Each retry of a refused `createRoom` made another room](bugs/each-retry-of-a-creation-made-a-room.md).
 - [Joins at the same time took all places for rooms, the operator's too](bugs/joins-at-once-took-all-places.md).
 - [Newer power levels ended the renewal of a demoted moderator's bans](bugs/newer-power-levels-ended-a-renewal.md).
+- [The inspector misnamed unbans and changes of name, and found no waiting event by a short ID](bugs/the-inspector-misnamed-unbans.md).
+- [The inspector cut the order of replay silently](bugs/the-order-of-replay-was-cut-silently.md).
+- [The inspector showed an assumed current state without a notice](bugs/an-assumed-current-state-had-no-notice.md).
+- [A long reason left a ban's value blank in the inspector](bugs/a-long-reason-hid-a-ban.md).
+- [The inspector said that a malformed event cites the wrong auth events](bugs/a-malformed-event-was-said-to-cite-wrongly.md).
+- [A repair could not be copied](bugs/a-repair-could-not-be-copied.md).
+- [A reload turned the current state into an earlier one](bugs/a-reload-changed-the-inspector-s-state.md).
+- [A paused peer vanished from the list of peers](bugs/a-paused-peer-vanished-from-the-list.md).
+- [The inspector stayed green while its server was paused](bugs/the-inspector-stayed-green-beside-a-paused-server.md).
+- [A later change of the power levels was named as the cause of a reset](bugs/a-later-change-of-levels-was-blamed.md).
+- [`verify` did not name emptied signatures as unchecked](bugs/verify-did-not-name-emptied-signatures.md).
+- [`--unverified` still used a database's keys](bugs/unverified-still-used-a-database-s-keys.md).
+- [An invite that was declined out of band was a wrong verdict](bugs/a-declined-invite-was-a-wrong-verdict.md).
+- [`audit` blamed sound databases after power levels were redacted](bugs/an-audit-blamed-a-sound-synapse-after-a-redaction.md).
+- [A repair said that nobody had the power, beside a second creator](bugs/a-repair-overlooked-the-second-creator.md).
+- [Repairs had steps that the rules reject](bugs/repairs-had-steps-that-the-rules-reject.md).
+- [A second reset of an entry passed for the end of the first](bugs/a-second-reset-ended-the-first.md).
+- [The inspector never showed a new event of a file or a database](bugs/the-inspector-never-read-a-room-again.md).
+- [`explain` did not notice a database's wrong state](bugs/explain-did-not-look-at-the-stored-state.md).
+- [`diff` missed another verdict at the newest event](bugs/diff-missed-another-verdict-at-the-head.md).
+- [A reset's kind depended on the order of the lines](bugs/a-reset-s-kind-depended-on-the-order-of-lines.md).
+- [`resets` missed a reset among many forward extremities](bugs/resets-looked-only-at-the-next-parents.md).
+- [The inspector gave an all-clear for a room that it could not judge](bugs/the-inspector-cleared-a-room-that-it-could-not-judge.md).
+- [The inspector listed other resets than the audit](bugs/the-inspector-listed-other-resets-than-the-audit.md).
+- [`audit` missed the reset of an entry from before the join](bugs/an-audit-missed-the-reset-of-an-outlier.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).

@@ -111,7 +111,7 @@ test("the resets are listed, and lead to the undone event and its auth chain", (
     await page.locator(".body .graph").waitFor();
     const verbs = await page.locator(".body .verb").allTextContents();
     assert.deepEqual(verbs, [
-      "removes",
+      "unbans",
       "bans",
       "joins",
       "sets join_rules",

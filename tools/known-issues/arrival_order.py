@@ -214,6 +214,7 @@ def small_certificate_after_long_chain():
         post(server, [message])
 
 
+@must_hold
 def audit_in_two_orders():
     """`roomstate audit` says the same about the same events, in whatever order the file has them."""
     with set_up():

@@ -629,6 +629,7 @@ def member_denies_an_event_that_nobody_has():
     require(reply.status not in BUSY, f"after 40 s without any fault it still gets {reply}")
 
 
+@must_hold
 def verify_names_emptied_signatures():
     """The signatures of the event in a saved `entry` answer are emptied. In the control they are replaced by false ones."""
     with set_up():
@@ -641,6 +642,7 @@ def verify_names_emptied_signatures():
     require(done.returncode or "event.signatures" in done.stdout, "it passes, and does not name `event.signatures` as unchecked")
 
 
+@must_hold
 def reset_among_many_heads_is_listed():
     """A message on an old parent lifts the ban of a demoted moderator, while the room has 80 further forward extremities. In the control it has 4."""
     with set_up():

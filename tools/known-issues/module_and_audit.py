@@ -189,6 +189,7 @@ def verified_comes_after_the_members():
     require(not said or found == [("ban",)], f"Synapse has the banned user as {found}, and the module says {said}")
 
 
+@must_hold
 def audit_blames_no_sound_synapse():
     """In version 10, power levels are redacted, and then a plain user invites. Both Synapses accept that, and have one state. So
     neither has a fault that affects "only your server". In the control nothing is redacted, and the administrator invites."""
@@ -206,6 +207,7 @@ def audit_blames_no_sound_synapse():
     require(not any(blamed.values()), f"both have the same state, and the audits find {blamed}")
 
 
+@must_hold
 def audit_sees_the_reset_of_an_entry_from_before_the_join():
     """During a partition a moderator makes the room invite-only, and is demoted on the other side. Our Synapse joins, and then sees the
     room become public again. Its audit must not say that all is well. In the control it has joined before the partition."""
@@ -235,6 +237,7 @@ def audit_sees_the_reset_of_an_entry_from_before_the_join():
     require(code in (1, 3) and findings, f"the room has gone from invite-only back to public, and the audit exits with {code} and finds {findings}")
 
 
+@must_hold
 def declined_invite_is_no_wrong_verdict():
     """A user declines an invite while its sender is down, and joins the room later. The audit must find no fault in that sound
     database. In the control the sender is up."""
@@ -278,6 +281,7 @@ def lost_proof_lets_no_false_state_in():
         require(ours.admin.get(room, MEMBER, troll), f"the room is whole without the ban, and all that the module has logged is {[it[24:] for it in ours.log()]}")
 
 
+@must_hold
 def second_reset_does_not_end_the_first():
     """The join rule goes from public to knock to invite, and two merges take it back step by step. The repairs must end with `invite`.
     In the control there is only the first merge."""
@@ -296,6 +300,7 @@ def second_reset_does_not_end_the_first():
     require(repairs[-1:] == ["invite"], f"the repairs set {repairs}, and the resets' `in_effect` is {[it['in_effect'] for it in findings]}")
 
 
+@must_hold
 def repair_names_the_second_creator():
     """A room's first creator has left, and the second one has overruled a moderator's ban. The repair must name a sender who can
     send it. In the control the first creator stays."""
@@ -318,6 +323,7 @@ def repair_names_the_second_creator():
     require(repairs[0]["sender"], "the repair has no sender, and asks for somebody who first regains the power, although a creator is in the room")
 
 
+@must_hold
 def diff_sees_another_verdict_at_the_head():
     """Synapse has accepted the room's newest event, an invite, and a roomstate server has rejected it. `diff` must not call them the
     same. In the control a message follows."""
@@ -337,6 +343,7 @@ def diff_sees_another_verdict_at_the_head():
     require(done.returncode in (1, 3), f"only Synapse has the invite in its state, and diff exits with {done.returncode}: {done.stdout[:40]}{done.stderr[:200]}")
 
 
+@must_hold
 def inspector_shows_new_events():
     """The inspector is open on a running Synapse's database. "Newest" must show a new event. In the control it is started afterwards."""
     (home,), port = start_homes(Home("home")), next(ports)
@@ -350,6 +357,7 @@ def inspector_shows_new_events():
     require(within(40, lambda: new.encode() in graph().body), "after 40 s the newest part of the graph lacks the new event")
 
 
+@must_hold
 def explain_notices_another_stored_state():
     """Synapse's tables have an old topic. `explain` must not give the new one with exit code 0. In the control the tables are sound."""
     (home,) = start_homes(Home("home"))
@@ -364,6 +372,7 @@ def explain_notices_another_stored_state():
     require(explained == audited, f"explain exits with {explained}, and audit with {audited}")
 
 
+@must_hold
 def unverified_does_without_keys():
     """Another server is set up anew, with another key under its old key ID. `audit --unverified` must still judge its earlier events.
     In the control it keeps its key."""
@@ -529,6 +538,7 @@ def old_proof_holds_up_no_unverified_join():
         require(within(70, lambda: not is_partial(ours, room)), "after 70 s the room is partial, although the contact answers")
 
 
+@must_hold
 def inspector_lists_the_resets_that_the_audit_finds():
     """A ban that our Synapse has is reset while its user is out of the room. After a new join, `audit` lists that. So must the
     inspector. In the control the user stays."""

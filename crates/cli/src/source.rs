@@ -129,11 +129,15 @@ impl Source {
         Ok(Ok(match self {
             Self::File(opened) => {
                 let unresolved = opened.unresolved_len();
+                let is_stored_wrongly =
+                    opened.is_stored_wrongly(at.as_ref().map_or(&[], At::events))?;
                 let room = room_of(opened)?;
                 let waiting = at.is_none().then(|| room.without_state(unresolved));
                 let at = at.map_or_else(|| heads_of(room).map(At::heads), Ok)?;
                 ensure!(!at.events().is_empty(), "a list of state has no events to explain it by");
-                Explanation { waiting, ..explain(room, Question { at, key, limit })? }
+                let found = explain(room, Question { at, key, limit })?;
+                let contradicts_store = found.contradicts_store || is_stored_wrongly;
+                Explanation { waiting, contradicts_store, ..found }
             }
             Self::Server(api, room) => {
                 let mut query = format!("explain?limit={limit}&{}", place(at.as_ref()));

@@ -9,6 +9,7 @@ use roomstate_rules::{Key, sender_power};
 
 use crate::contest::{Fate, Selection, Shown};
 use crate::excerpt::predecessor;
+use crate::lineage::first_to_forbid;
 use crate::question::Subject;
 use crate::replay::Replay;
 use crate::rollback::RolledBackKey;
@@ -188,7 +189,9 @@ impl<'a, R: RoomView> ExplanationWriter<'a, R> {
         Ok(Rollback {
             kind: rollback.kind(),
             lost: self.name(undone.lost),
-            by: rollback.overruled_by.map(|cause| self.name(cause)),
+            by: rollback
+                .overruled_by
+                .map(|it| self.name(first_to_forbid(self.room.events(), it, undone.lost))),
             why: sentences::why_undone(self.room, undone)?,
         })
     }

@@ -11,6 +11,7 @@ mod describe;
 mod excerpt;
 mod explanation;
 mod inquiry;
+mod lineage;
 mod loss;
 mod question;
 mod repair;
@@ -21,6 +22,7 @@ mod seals;
 mod sentences;
 mod summary;
 
+pub use excerpt::predecessor;
 pub use explanation::{
     Against, Candidate, Check, Contest, Entry, EventSummary, Explanation, Failure, Loss, Merge,
     Outcome, Phase, Read, Rollback, RollbackKind, Source, Step, TieBreak,
@@ -28,7 +30,7 @@ pub use explanation::{
 pub use inquiry::{Findings, Inquiry, explain};
 pub use question::{ExplainError, Question};
 pub use repair::Repair;
-pub use resets::{Reset, ResetKind, ResetSearch, resets, resets_behind_gaps};
+pub use resets::{Reset, ResetKind, ResetSearch, resets};
 pub use seals::{SealPage, keys_of, seals_of};
 pub use sentences::{describe, room_name};
 

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::excerpt::predecessor;
-use crate::repair::{Repair, membership, repairs};
-use crate::rollback::{Cause, Undone, lifts_removal};
+use crate::lineage::{descends, first_to_forbid, lineage, loose_end};
+use crate::repair::{NoRepair, Repair, Repairer, membership};
+use crate::rollback::{Cause, Undone, lifts_removal, severity};
 use crate::sentences::why_undone;
 use crate::{ExplainError, Findings, Inquiry, Question};
 
@@ -48,12 +49,15 @@ pub struct Reset {
     pub why: String,
     /// Whether this finding rests on an assumed state or copy.
     pub assumed: bool,
-    /// Whether the current state still has what took its place. A ban or a kick stays undone until
+    /// Whether the current state still has what took its place, or something older. A ban or a kick stays undone until
     /// its user has been banned or has left.
     pub in_effect: bool,
     /// If it is in effect: the events that would put things back, in order. Redacted content
     /// is never put back, so of a redacted event only a membership is.
     pub repairs: Vec<Repair>,
+    /// Why it has no repairs, although it is in effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub no_repair: Option<String>,
 }
 
 /// The ways in which an entry is undone.
@@ -77,11 +81,29 @@ pub struct ResetSearch {
     pending: Vec<Event>,
     /// The rejected events that have been pending.
     built_on: HashSet<Event>,
-    /// The losses of one key that have been traced together, and those that have been reported.
-    /// Many merges of the same two branches lose the same entries.
-    traced: HashSet<Vec<Loss>>,
-    reported: HashSet<Loss>,
+    /// The losses of one key that have been traced together, and the first place of those. Many
+    /// merges of the same two branches lose the same entries.
+    traced: HashMap<Vec<Loss>, Rank>,
+    /// Where each loss was reported, and its index in `found`.
+    reported: HashMap<Loss, (Rank, usize)>,
     found: Vec<Reset>,
+    /// The losses of entries whose lineage is not all known.
+    untraceable: HashSet<Loss>,
+    repairer: Repairer,
+}
+
+/// An order of places that does not depend on the order of arrival.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Event { depth: u64, id: EventId },
+    Present,
+}
+
+impl Rank {
+    fn of(room: &mut impl RoomView, place: Option<Event>) -> Result<Self, RoomError> {
+        let event = place.map(|it| room.pdu(it)).transpose()?;
+        Ok(event.map_or(Self::Present, |it| Self::Event { depth: it.depth(), id: it.id() }))
+    }
 }
 
 /// An entry, and what took its place.
@@ -94,44 +116,7 @@ pub fn resets(
     heads: &[Event],
     present: StateId,
 ) -> Result<Vec<Reset>, ExplainError> {
-    let mut search = ResetSearch::new(present);
-    while !search.is_finished(room) {
-        if let Some(inquiry) = search.advance(room, usize::MAX)? {
-            search.describe(&inquiry.finish(room)?, room)?;
-        }
-    }
-    if let Some(inquiry) = search.look_at_present(room, heads)? {
-        search.describe(&inquiry.finish(room)?, room)?;
-    }
-    Ok(search.found)
-}
-
-/// What the state `present` has lost of the state events among `earlier`, which a homeserver has
-/// accepted before a gap. Either the gap hides a reset, or their branch never led into it and was
-/// dropped. The losses that are `known` are left out.
-pub fn resets_behind_gaps(
-    room: &mut impl RoomView,
-    earlier: &[EventId],
-    present: StateId,
-    known: &[Reset],
-) -> Result<Vec<Reset>, ExplainError> {
-    let earlier = earlier.iter().filter_map(|id| room.with_state(id).ok());
-    let mut entries = Vec::from_iter(earlier);
-    let history = room.states();
-    entries.retain(|&it| history.key_at(it).is_some() && history.verdict(it).is_ok());
-    let mut settled = HashSet::new();
-    settled.extend(entries.iter().filter_map(|&it| predecessor(history, it)));
-    settled.extend(known.iter().filter_map(|it| history.find(&it.lost)));
-    entries.retain(|it| !settled.contains(it));
-    entries.sort_unstable();
-    history.tidy();
-    let state = history.snapshot(present);
-    let now = |entry| history.key_at(entry).and_then(|key| history.get(state, key));
-    let losses = entries.into_iter().map(|entry| (entry, now(entry)));
-    let losses = Vec::from_iter(losses.filter(|&loss| is_forgotten(history, loss)));
-    let mut search = ResetSearch::new(present);
-    search.report_untraced(room, None, vec![losses], Cause::Gap)?;
-    Ok(search.found)
+    Ok(ResetSearch::run(room, heads, present)?.finish(room)?)
 }
 
 /// Whether nothing has happened at an entry's key since what it replaced, or nothing that could
@@ -146,8 +131,52 @@ fn is_forgotten(history: &History, (lost, winner): Loss) -> bool {
 impl ResetSearch {
     /// Begins at the create event. Repairs are worked out for the state `present`.
     pub fn new(present: StateId) -> Self {
-        let (pending, built_on, traced, reported, found) = Default::default();
-        Self { present, next: 0, pending, built_on, traced, reported, found }
+        let (pending, built_on, traced, reported, found, untraceable) = Default::default();
+        let repairer = Repairer::new(present);
+        Self { present, next: 0, pending, built_on, traced, reported, found, untraceable, repairer }
+    }
+
+    /// Sweeps over all of a room that nobody else is waiting for, and over the merge of `heads`.
+    pub fn run(
+        room: &mut impl RoomView,
+        heads: &[Event],
+        present: StateId,
+    ) -> Result<Self, ExplainError> {
+        let mut search = Self::new(present);
+        while !search.is_finished(room) {
+            if let Some(inquiry) = search.advance(room, usize::MAX)? {
+                search.describe(&inquiry.finish(room)?, room)?;
+            }
+        }
+        if let Some(inquiry) = search.look_at_present(room, heads)? {
+            search.describe(&inquiry.finish(room)?, room)?;
+        }
+        Ok(search)
+    }
+
+    /// Adds what the present has lost of the state events among `earlier`, which a homeserver has
+    /// accepted before a gap. Either the gap hides a reset, or their branch never led into it and
+    /// was dropped.
+    pub fn look_behind_gaps(
+        &mut self,
+        room: &mut impl RoomView,
+        earlier: &[EventId],
+    ) -> Result<(), RoomError> {
+        let earlier = earlier.iter().filter_map(|id| room.with_state(id).ok());
+        let mut entries = Vec::from_iter(earlier);
+        let history = room.states();
+        entries.retain(|&it| history.key_at(it).is_some() && history.verdict(it).is_ok());
+        let mut settled = HashSet::new();
+        settled.extend(entries.iter().filter_map(|&it| predecessor(history, it)));
+        settled.extend(self.reported.keys().map(|&(lost, _)| lost));
+        entries.retain(|it| !settled.contains(it));
+        entries.sort_unstable();
+        history.tidy();
+        let state = history.snapshot(self.present);
+        let now = |entry| history.key_at(entry).and_then(|key| history.get(state, key));
+        let losses = entries.into_iter().map(|entry| (entry, now(entry)));
+        let losses = Vec::from_iter(losses.filter(|&loss| is_forgotten(history, loss)));
+        self.report_untraced(room, None, vec![losses], Cause::Gap)
     }
 
     /// Whether it has swept over all events.
@@ -173,10 +202,11 @@ impl ResetSearch {
                 continue;
             }
             budget = budget.saturating_sub(MERGE_COST);
-            let losses = backward_changes(room.states(), &parents, before, footing);
+            let losses =
+                backward_changes(room.states(), &parents, before, footing, &mut self.untraceable);
             if footing == Footing::AfterGap {
                 self.report_untraced(room, Some(event), losses, Cause::Gap)?;
-            } else if self.is_news(losses) {
+            } else if !losses.is_empty() && self.is_news(losses, Rank::of(room, Some(event))?) {
                 return trace(room, At::Event(room.events().id(event))).map(Some);
             }
         }
@@ -198,13 +228,19 @@ impl ResetSearch {
             return Ok(None);
         }
         let parents = states_of_parents(room, &heads);
-        let losses = backward_changes(room.states(), &parents, self.present, Footing::Resolved);
+        let losses = backward_changes(
+            room.states(),
+            &parents,
+            self.present,
+            Footing::Resolved,
+            &mut self.untraceable,
+        );
         if heads.len() > Inquiry::MAX_HEADS {
             self.report_untraced(room, None, losses, Cause::TooManyHeads)?;
             return Ok(None);
         }
         let at = At::heads(heads.iter().map(|&head| room.events().id(head)));
-        self.is_news(losses).then(|| trace(room, at)).transpose()
+        self.is_news(losses, Rank::Present).then(|| trace(room, at)).transpose()
     }
 
     /// Takes in the trace of a merge.
@@ -216,9 +252,48 @@ impl ResetSearch {
         traced.rollbacks().into_iter().try_for_each(|it| self.report(room, traced.event(), it))
     }
 
-    /// What it has found so far, ancestors first.
-    pub fn found(&self) -> &[Reset] {
-        &self.found
+    /// The entries that gave way to a less deep one, which the present still has. Only their missing
+    /// ancestors could show whether they had replaced it.
+    pub fn undecided(&self, room: &mut impl RoomView) -> Result<Vec<Event>, RoomError> {
+        let mut undecided = Vec::new();
+        for &(lost, winner) in self.untraceable.iter().filter(|it| !self.reported.contains_key(*it))
+        {
+            if is_in_effect(room, (lost, winner), self.present)?
+                && let Some((winner, outlier)) = winner.zip(loose_end(room.events(), lost))
+                && room.pdu(winner)?.depth() < room.pdu(outlier)?.depth()
+            {
+                undecided.push(lost);
+            }
+        }
+        undecided.sort_unstable();
+        undecided.dedup();
+        Ok(undecided)
+    }
+
+    /// All that it has found, ancestors first. Of the losses of one entry, only one has repairs.
+    pub fn finish(mut self, room: &mut impl RoomView) -> Result<Vec<Reset>, RoomError> {
+        let mut by_key = HashMap::<_, Vec<_>>::new();
+        for (&(lost, _), &(place, index)) in &self.reported {
+            if self.found[index].in_effect {
+                by_key.entry(room.events().key_at(lost)).or_default().push((lost, place, index));
+            }
+        }
+        for losses in by_key.into_values().filter(|it| it.len() > 1) {
+            let earlier = losses.iter().flat_map(|it| lineage(room.events(), it.0).skip(1));
+            let (replaced, mut ranked) = (HashSet::<_>::from_iter(earlier), Vec::new());
+            for (lost, place, index) in losses {
+                let severity = severity(&room.events().auth_fields_at(lost));
+                let age = Rank::of(room, Some(lost))?;
+                ranked.push((!replaced.contains(&lost), severity, age, place, index));
+            }
+            ranked.sort_unstable();
+            ranked.pop();
+            for (.., index) in ranked {
+                self.found[index].repairs.clear();
+                self.found[index].no_repair = Some(NoRepair::Superseded.to_string());
+            }
+        }
+        Ok(self.found)
     }
 
     /// The state before a rejected event is nobody's, until an accepted event builds on it.
@@ -251,10 +326,14 @@ impl ResetSearch {
         losses.try_for_each(|(lost, winner)| self.report(room, at, Undone { lost, winner, cause }))
     }
 
-    fn is_news(&mut self, losses: Vec<Vec<Loss>>) -> bool {
-        let known = self.traced.len();
-        self.traced.extend(losses);
-        self.traced.len() > known
+    fn is_news(&mut self, losses: Vec<Vec<Loss>>, place: Rank) -> bool {
+        let mut is_news = false;
+        for of_one_key in losses {
+            let first = self.traced.entry(of_one_key).or_insert(place);
+            *first = place.min(*first);
+            is_news |= *first == place;
+        }
+        is_news
     }
 
     fn report(
@@ -264,11 +343,14 @@ impl ResetSearch {
         undone: Undone,
     ) -> Result<(), RoomError> {
         let Undone { lost, winner, cause } = undone;
-        if !self.reported.insert((lost, winner)) {
+        let (place, known) = (Rank::of(room, at)?, self.reported.get(&(lost, winner)).copied());
+        if known.is_some_and(|(first, _)| first <= place) {
             return Ok(());
         }
         let (kind, because_of) = match cause {
-            Cause::AnotherBranch(cause) => (ResetKind::Overruled, Some(cause)),
+            Cause::AnotherBranch(cause) => {
+                (ResetKind::Overruled, Some(first_to_forbid(room.events(), cause, lost)))
+            }
             Cause::OwnBranch(cause, _) => (ResetKind::Reset, cause.or(winner)),
             Cause::Order | Cause::TooManyHeads => (ResetKind::Reset, winner),
             Cause::Gap => (ResetKind::Gap, at),
@@ -276,9 +358,9 @@ impl ResetSearch {
         let pdu = room.pdu(lost)?;
         let (event_type, state_key) = (pdu.event_type(), pdu.state_key().unwrap_or_default());
         let in_effect = is_in_effect(room, (lost, winner), self.present)?;
-        let repairs = if in_effect { repairs(room, lost, self.present)? } else { Vec::new() };
+        let repairs = if in_effect { self.repairer.repairs(room, lost)? } else { Ok(Vec::new()) };
         let (why, history) = (why_undone(room, undone)?, room.events());
-        self.found.push(Reset {
+        let reset = Reset {
             kind,
             at: at.map(|at| history.id(at)),
             origin_server_ts: at.map(|at| history.timestamp_of(at)),
@@ -291,8 +373,15 @@ impl ResetSearch {
             assumed: kind == ResetKind::Gap
                 || room.footing(at.unwrap_or(lost)) != Footing::Resolved,
             in_effect,
-            repairs,
-        });
+            no_repair: repairs.as_ref().err().map(NoRepair::to_string),
+            repairs: repairs.unwrap_or_default(),
+        };
+        let index = known.map_or(self.found.len(), |(_, index)| index);
+        self.reported.insert((lost, winner), (place, index));
+        match self.found.get_mut(index) {
+            Some(later) => *later = reset,
+            None => self.found.push(reset),
+        }
         Ok(())
     }
 }
@@ -306,7 +395,7 @@ fn is_in_effect(
     let pdu = room.pdu(lost)?;
     let target = pdu.state_key().unwrap_or_default();
     let mut entry = room.entry(present, pdu.event_type(), target);
-    if entry == winner {
+    if entry.is_none_or(|entry| winner.is_some_and(|it| descends(room.events(), it, entry))) {
         return Ok(true);
     }
     // Whoever was thrown out can replace the entry by joining, which puts nothing right.
@@ -341,12 +430,13 @@ fn states_of_parents(room: &impl RoomView, parents: &[Event]) -> Vec<StateId> {
 
 /// The parents' entries that give way to nothing, to an entry that they had replaced, or in a
 /// merge to an unrelated one that no parent has or that lifts a removal. They are
-/// grouped by key.
+/// grouped by key. Those that may have done so are added to `untraceable`.
 fn backward_changes(
     history: &mut History,
     parents: &[StateId],
     merged: StateId,
     footing: Footing,
+    untraceable: &mut HashSet<Loss>,
 ) -> Vec<Vec<Loss>> {
     history.tidy();
     let merged = history.snapshot(merged);
@@ -358,6 +448,9 @@ fn backward_changes(
             changes.extend(old.map(|old| (key, (old, new))));
         });
     }
+    untraceable.extend(changes.iter().map(|(_, loss)| *loss).filter(|&(old, new): &Loss| {
+        loose_end(history, old).is_some() && new.is_some_and(|new| !descends(history, new, old))
+    }));
     let goes_back = |&(key, (old, new)): &(_, Loss)| match new {
         None => true,
         Some(new) if descends(history, old, new) => true,
@@ -375,14 +468,4 @@ fn backward_changes(
         .chunk_by(|a, b| a.0 == b.0)
         .map(|it| it.iter().map(|(_, loss)| *loss).collect())
         .collect()
-}
-
-/// Whether `newer` took the place of `older`, or of an entry that did, and so on.
-fn descends(history: &History, newer: Event, older: Event) -> bool {
-    lineage(history, newer).find(|&event| event <= older) == Some(older)
-}
-
-/// An entry, the one that it replaced, and so on.
-fn lineage(history: &History, newest: Event) -> impl Iterator<Item = Event> {
-    std::iter::successors(Some(newest), |&event| predecessor(history, event))
 }

@@ -221,7 +221,7 @@ pub fn lifts_removal(lost: &AuthFields, winner: &AuthFields) -> bool {
 }
 
 /// A ban is more than a kick, and all else is nothing.
-fn severity(event: &AuthFields) -> u8 {
+pub fn severity(event: &AuthFields) -> u8 {
     match event.membership() {
         Some(Membership::Ban) => 2,
         Some(Membership::Leave) if event.key() != Some(event.sender()) => 1,

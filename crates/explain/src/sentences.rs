@@ -5,6 +5,7 @@ use roomstate_resolve::{Event, StateId};
 use roomstate_room::{RoomError, RoomView};
 
 use crate::excerpt::predecessor;
+use crate::lineage::first_to_forbid;
 use crate::rollback::{Cause, Undone};
 use crate::summary::{summarise, to_summarise};
 
@@ -38,6 +39,7 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
     let lost = Change::of(room, undone.lost)?;
     let reason = match undone.cause {
         Cause::AnotherBranch(cause) => {
+            let cause = first_to_forbid(room.events(), cause, undone.lost);
             let clause = Change::of(room, cause)?.clause(lost.event.sender());
             format!("because {clause} on another branch")
         }

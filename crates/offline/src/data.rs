@@ -179,7 +179,8 @@ impl RoomData {
         progress: &mut dyn FnMut(Stage, u64),
     ) -> Result<Imported<L>, InputError> {
         let mut joined = None;
-        let keys = match &self.own_keys {
+        // A database may have another key under the ID of one that its events were signed with.
+        let keys = match self.own_keys.as_deref().filter(|_| !options.unverified) {
             None => &options.keys,
             Some(own) if options.keys.is_empty() => own,
             Some(own) => {

@@ -13,6 +13,7 @@ mod input;
 mod missing_rows;
 mod opened;
 mod problems;
+mod survey;
 mod synapse;
 
 pub use assumptions::Assumptions;
@@ -23,6 +24,7 @@ pub use input::Input;
 pub use missing_rows::MissingRows;
 pub use opened::{OpenedRoom, StoredFaults};
 pub use problems::Problems;
+pub use survey::{Survey, Unexamined};
 
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]

@@ -225,6 +225,21 @@ impl OpenedRoom {
         }
     }
 
+    /// Whether a database has another state or verdict at one of these events than the rules give.
+    /// Without any, whether it has another current state.
+    pub fn is_stored_wrongly(&mut self, ids: &[EventId]) -> Result<bool, RoomError> {
+        if !self.is_database() {
+            return Ok(false);
+        }
+        let StoredFaults { states, verdicts, .. } = self.stored_faults()?;
+        let Some(room) = &self.room else { return Ok(false) };
+        let mut wrong = states.iter().flat_map(|it| &it.events).chain(&verdicts);
+        Ok(match ids {
+            [] => states.iter().any(|it| it.events.is_empty()),
+            _ => wrong.any(|&event| ids.contains(&room.id_of(event))),
+        })
+    }
+
     /// Compares the stored states and verdicts with those that the events give.
     pub fn stored_faults(&mut self) -> Result<StoredFaults, RoomError> {
         let mut unjudged = HashSet::<_>::from_iter(self.unresolved());

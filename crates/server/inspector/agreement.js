@@ -31,6 +31,12 @@ export class Agreement {
     else if (this.element.textContent !== "ask") fill(this.element, button("ask", () => this.#ask()));
   }
 
+  /** Our own server does not answer, so nothing is known of the others. */
+  forget() {
+    this.#asked = -Infinity;
+    load(this.element, async () => h("span.muted", "unknown"));
+  }
+
   #ask() {
     this.#asked = Date.now();
     load(fill(this.element, h("span.muted", "asking…")), (signal) => badges(this.room, signal));

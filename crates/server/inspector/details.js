@@ -2,7 +2,7 @@
 
 import { get, inRoom, link } from "./api.js";
 import { certificate } from "./certificate.js";
-import { badge, facts, fill, h, load, notice } from "./dom.js";
+import { badge, facts, fill, h, load, notice, visibleJson } from "./dom.js";
 import { explanation } from "./explanation.js";
 import { drawAuthChain } from "./graph.js";
 import { state } from "./state.js";
@@ -97,5 +97,5 @@ async function authChain({ room, event, signal }) {
 async function source({ room, event, signal }) {
   const pdu = await get(inRoom(room, "events", event.event_id), {}, signal);
   const cited = ["prev_events", "auth_events"].map((field) => [field, eventLinks(room, pdu[field])]);
-  return [facts(...cited), h("pre", JSON.stringify(pdu, null, 2))];
+  return [facts(...cited), h("pre", visibleJson(pdu, 2))];
 }

@@ -78,6 +78,14 @@ function build(element, classes, rest) {
   return fill(element, ...rest);
 }
 
+/** JSON that hides nothing, and is still the same JSON when it is copied from the page. */
+export function visibleJson(value, indent) {
+  const escape = (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  const escapeAll = (character) => character.split("").map(escape).join("");
+  // A browser copies a space that does not break as an ordinary one.
+  return JSON.stringify(value, null, indent).replace(DECEPTIVE, escapeAll).replaceAll("\u00a0", escape);
+}
+
 function visible(text) {
   return String(text).replace(DECEPTIVE, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
 }

@@ -5,7 +5,7 @@ import { badge, h, notice, table } from "./dom.js";
 import { count, eventLink, eventLinks, name, plural, shortType } from "./words.js";
 
 const CHECKS = new Map([
-  ["citations", "It cites the right auth events"],
+  ["citations", "It is well formed, and cites the right auth events"],
   ["auth_events", "Its own auth events allow it"],
   ["state", "The state before it allows it"],
 ]);
@@ -111,7 +111,12 @@ class Teller {
           "p.muted",
           `These are ${count(keys.length)} of ${count(contested)}. For any other, find it under State and ask "why?".`,
         ),
-      h("details", h("summary", "The order of replay"), table(["#Place", "Event", "Ranked by", ""], order.map(step))),
+      h(
+        "details",
+        h("summary", "The order of replay"),
+        table(["#Place", "Event", "Ranked by", ""], order.map(step)),
+        order.length < replayed && h("p.muted", `These are ${count(order.length)} of ${plural(replayed, "step")}.`),
+      ),
     ];
   }
 

@@ -7,20 +7,24 @@ import { RoomView } from "./room.js";
 import { name } from "./words.js";
 
 const POLL_MS = 2000;
+const PATIENCE_MS = 5000;
 
 const [main, banner] = [document.querySelector("main"), document.querySelector("#server")];
 // There is none until the server has let us in.
 let view;
 let next;
-// Under `roomstate inspect` there is no server, and nothing ever changes.
+// Under `roomstate inspect` there is no server, and a room is read again only when that is asked for.
 let isOffline = false;
 
-function route() {
+async function route() {
   const place = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   if (!view || view.room !== place.room) {
-    view = place.room === undefined ? new Overview() : new RoomView(place.room, isOffline);
+    view = place.room === undefined ? new Overview() : new RoomView(place.room, isOffline, refresh);
     fill(main, view.element);
-    refresh();
+    const [opened, asking] = [view, refresh()];
+    // That reads the room anew, and the place may be one of its new events.
+    if (isOffline) await asking;
+    if (view !== opened) return;
   }
   view.show(place);
 }
@@ -30,7 +34,9 @@ async function refresh() {
   clearTimeout(next);
   const asking = view;
   try {
-    const status = await get("status", { room_id: view?.room });
+    // Reading a room from a file or a database can take minutes.
+    const patience = view && !isOffline ? AbortSignal.timeout(PATIENCE_MS) : undefined;
+    const status = await get("status", { room_id: view?.room }, patience);
     if (view !== asking) return;
     showServer(status);
     if (!view) return route();
@@ -41,6 +47,7 @@ async function refresh() {
     if (error.status === 401) return askForToken();
     fill(banner, badge("bad", error.status ? error.message : "the server is out of reach"));
     if (isOffline) return;
+    view?.onSilence();
   }
   clearTimeout(next);
   // A tab that is hidden gets no frames, and so asks nothing.

@@ -22,6 +22,12 @@ export class Overview {
 
   show() {}
 
+  onSilence() {
+    this.#agreements.forEach((it) => it.forget());
+    this.#shown = undefined;
+    fill(this.element, notice("bad", "Nothing is known of this server's rooms while it gives no status."));
+  }
+
   onStatus(status) {
     if (status.offline) return fill(this.element, storedRooms(status.rooms));
     const agreements = status.rooms.map((room, index) => this.#compare(room.room_id, index < COMPARED_ROOMS));

@@ -1,8 +1,8 @@
 // A room's state resets, and what would put each right: `GET …/resets`.
 
 import { get, inRoom, link } from "./api.js";
-import { badge, h, notice } from "./dom.js";
-import { count, eventLink, name, plural, time } from "./words.js";
+import { badge, h, notice, visibleJson } from "./dom.js";
+import { count, eventLink, eventLinks, name, plural, time } from "./words.js";
 
 const KINDS = new Map([
   ["reset", ["bad", "reset"]],
@@ -11,13 +11,15 @@ const KINDS = new Map([
 ]);
 
 export async function resets(room, signal) {
-  const { resets, total } = await get(inRoom(room, "resets"), {}, signal);
+  const { resets, total, incomplete, cannot_tell: undecided } = await get(inRoom(room, "resets"), {}, signal);
   const shown = resets.length < total ? `. These are the newest ${count(resets.length)}` : ", the newest first";
   return h(
     "div.resets-list",
-    total === 0
-      ? notice("good", "No entry of this room's state has gone backwards.")
-      : h("p.muted", `${plural(total, "entry has", "entries have")} gone backwards${shown}.`),
+    incomplete && notice("wait", "A part of this room cannot be judged, so a reset there would not be listed."),
+    undecided && notice("wait", "Only missing events could show whether these were reset: ", eventLinks(room, undecided)),
+    total > 0
+      ? h("p.muted", `${plural(total, "entry has", "entries have")} gone backwards${shown}.`)
+      : !incomplete && !undecided && notice("good", "No entry of this room's state has gone backwards."),
     resets.map((reset) => describe(room, reset)),
   );
 }
@@ -35,7 +37,7 @@ function describe(room, reset) {
       h("bdi.id", it.type),
       !!it.state_key && [" for ", h("bdi.id", it.state_key)],
       " with ",
-      h("bdi.id", JSON.stringify(it.content)),
+      h("bdi.id.exact", visibleJson(it.content)),
     );
   return h(
     "article.reset",
@@ -49,6 +51,6 @@ function describe(room, reset) {
     h("p", h("bdi", reset.why)),
     h("p.muted", "Undone: ", eventLink(room, lost), cause && [" Cause: ", eventLink(room, cause)]),
     repairs.length > 0 && [h("p", "To put it back:"), h("ol", repairs.map(repair))],
-    reset.in_effect && !repairs.length && h("p", "That event is redacted, so there is no content to put back."),
+    reset.no_repair && h("p", reset.no_repair),
   );
 }

@@ -6,7 +6,7 @@ import { Details } from "./details.js";
 import { badge, button, fill, h, load, notice } from "./dom.js";
 import { choose, drawGraph, legend } from "./graph.js";
 import { resets } from "./resets.js";
-import { count, name, plural } from "./words.js";
+import { count, name, plural, time } from "./words.js";
 
 const LANDMARKS = [
   ["rejected", "rejected"],
@@ -37,7 +37,9 @@ export class RoomView {
   });
   #waiting = button("waiting", () => this.#go({ seek: "waiting" }), { hidden: "" });
 
-  constructor(room, isOffline) {
+  /** Without a server, `readAgain` has the room read anew. */
+  constructor(room, isOffline, readAgain) {
+    this.readAgain = isOffline && readAgain;
     this.room = room;
     this.details = new Details(room, isOffline);
     this.agreement = new Agreement(room);
@@ -62,6 +64,10 @@ export class RoomView {
     this.details.show(event, this.#place, this.#graph.resolved);
   }
 
+  onSilence() {
+    this.agreement.forget();
+  }
+
   onStatus(status) {
     const room = status.rooms.find((it) => it.room_id === this.room);
     if (!room) return;
@@ -77,6 +83,7 @@ export class RoomView {
       `version ${room.room_version} · ${plural(room.resolved, "event")}`,
       room.detail && ` · ${plural(room.detail.head_count, "head")}`,
       room.gaps > 0 && ` · ${plural(room.gaps, "gap")}`,
+      room.read_at_ms && ` · read at ${time(room.read_at_ms)}`,
       leftOut > 0 && ` · incomplete: ${plural(leftOut, "event")} not yet resolvable`,
     );
     fill(this.#waiting, `${count(room.waiting)} waiting`).hidden = room.waiting === 0;
@@ -123,15 +130,22 @@ export class RoomView {
       "aria-label": "Go to an event ID",
       onkeydown,
     });
-    const [first, newest] = [button("first", () => this.#go({ position: 0 })), button("newest", () => this.#go({}))];
+    const [first, newest] = [button("first", () => this.#go({ position: 0 })), button("newest", () => this.#newest())];
     const steppers = [LANDMARKS.map((it) => this.#stepper(it)), this.#gaps];
     return h("div.toolbar", first, this.#slider, newest, steppers, this.#waiting, byId, this.#message);
+  }
+
+  async #newest() {
+    if (this.readAgain) await load(this.#message, this.readAgain);
+    await this.#go({});
   }
 
   /** Draws the DAG around the event that `focus` leads to, and chooses that. */
   #go(focus, { replace } = {}) {
     return load(this.#message, async (signal) => {
-      this.#graph = await get(inRoom(this.room, "graph"), { ...focus, fold: this.#folding.checked }, signal);
+      // Without any place, the room that has just been read would be read once more.
+      const end = this.readAgain && { position: Number.MAX_SAFE_INTEGER };
+      this.#graph = await get(inRoom(this.room, "graph"), { ...end, ...focus, fold: this.#folding.checked }, signal);
       const { at, events, resolved } = this.#graph;
       const graph = drawGraph(this.room, events, this.#graph.folds);
       const rows = graph.querySelectorAll("a.row:not(.fold)");

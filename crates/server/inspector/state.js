@@ -24,6 +24,8 @@ export async function state({ room, event, when, signal }) {
   // An outlier has no state. In a dump of one state, all events are outliers.
   const isOutlier = event.footing === "outlier";
   const at = isOutlier || (when ? when === "now" : event.children === 0) ? null : event.event_id;
+  // The event may have a child by the time that the page is reloaded.
+  if (!when && !at) history.replaceState(null, "", link({ room, at: event.event_id, tab: "state", when: "now" }));
   const answer = at && (await get(inRoom(room, "state", at), { inline: false }, signal));
   const other = (label, when) => h("a", { href: link({ room, at: event.event_id, tab: "state", when }) }, label);
   const results = h("div.results");
@@ -61,9 +63,10 @@ export async function state({ room, event, when, signal }) {
 }
 
 /** The current state is that of one moment, and may lack what this server has not got. */
-function age({ caught_up: isCaughtUp, waiting }) {
+function age({ caught_up: isCaughtUp, waiting, assumed, read_at_ms: readAt }) {
   return [
-    h("p.muted", `As of ${time(Date.now())}.`),
+    h("p.muted", `As of ${time(readAt ?? Date.now())}.`),
+    assumed && notice("wait", "Assumed. The current state rests on the state after a gap, or on a redacted copy."),
     waiting > 0 && notice("wait", `It leaves out ${plural(waiting, "event")} that cannot be resolved yet.`),
     isCaughtUp === false && notice("wait", "This server has not caught up, so the room may have gone further."),
   ];

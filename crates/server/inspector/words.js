@@ -17,6 +17,10 @@ const MEMBERSHIPS = new Map([
   ["invite", ["invites", "invites"]],
   ["ban", ["bans", "bans"]],
 ]);
+const CHANGES = new Map([
+  ["unban", ["leaves", "unbans"]],
+  ["profile", ["changes their profile", "joins"]],
+]);
 const TELLING_FIELDS = ["membership", "join_rule", "name", "topic", "history_visibility", "body", "alias"];
 
 export const count = (number) => number.toLocaleString("en");
@@ -53,7 +57,8 @@ export function gist({ content }) {
 export function deed(event) {
   const isContradicted = event.key_contradicted || event.unsigned?.["org.roomstate.key_contradicted"];
   const { sender, type, state_key: key } = event;
-  const verbs = type === "m.room.member" && key != null && MEMBERSHIPS.get(event.content?.membership);
+  const isMembership = type === "m.room.member" && key != null;
+  const verbs = isMembership && (CHANGES.get(event.change) ?? MEMBERSHIPS.get(event.content?.membership));
   const [verb, ...rest] = verbs
     ? [verbs[key === sender ? 0 : 1], key !== sender && name(key)]
     : [

@@ -14,7 +14,7 @@ mod server;
 mod serving;
 mod sync_host;
 
-pub use api::offline::{Archive, OpenRoom};
+pub use api::offline::{Archive, RoomSource};
 pub use process::{run, run_with, termination};
 pub use roomstate_node::Settings;
 pub use server::{AppState, Server};

@@ -1,11 +1,9 @@
 //! What an audit finds in one room.
 
-use std::collections::HashSet;
-
 use anyhow::Result;
 use roomstate_event::{EventId, RoomId};
-use roomstate_explain::{Reset, ResetKind, describe, resets, resets_behind_gaps, room_name};
-use roomstate_offline::{InputError, MissingRows, OpenedRoom, RoomListing, StoredFaults};
+use roomstate_explain::{Reset, describe, room_name};
+use roomstate_offline::{InputError, OpenedRoom, RoomListing, Survey, Unexamined};
 use roomstate_room::reconstruction::{Discrepancy, Reconstruction, WrongEntry};
 use roomstate_room::{Footing, RoomView};
 use roomstate_store::FileLog;
@@ -39,18 +37,7 @@ pub enum Finding {
         rule: Option<String>,
         assumed: bool,
     },
-    /// What nothing can be said of.
-    Incomplete {
-        /// Events that have no state, apart from a database's outliers.
-        events: usize,
-        /// Events that cannot be read.
-        unreadable: usize,
-        /// Entries of stored states whose events cannot be judged.
-        entries: usize,
-        /// States that may differ from the stored ones only because events have been pruned.
-        after_pruning: usize,
-        missing_rows: MissingRows,
-    },
+    Incomplete(Unexamined),
     /// What is sound or damaged, depending on what events say that the database lacks.
     CannotTell {
         /// State events before a gap that would be in the current state, had their branch not led
@@ -58,13 +45,16 @@ pub enum Finding {
         entries: Vec<OpenEntry>,
         /// Events that must be forward extremities, unless a missing event builds on them.
         extremities: Vec<EventId>,
+        /// State events that lost a merge to one that they may have replaced.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        resets: Vec<OpenEntry>,
     },
     Skipped {
         reason: String,
     },
 }
 
-/// A state event that was either replaced or dropped.
+/// A state event whose fate is in doubt.
 #[derive(Serialize)]
 pub struct OpenEntry {
     pub event_id: EventId,
@@ -117,40 +107,12 @@ pub struct Totals {
 impl RoomAudit {
     /// Audits one room.
     pub fn of(mut opened: OpenedRoom) -> Result<Self> {
-        let StoredFaults { states, verdicts, unjudged, after_pruning: doubt } =
-            opened.stored_faults()?;
-        let (events, unreadable) = (opened.unexamined(), opened.unreadable());
-        let (entries, missing_rows) = (unjudged.len(), opened.missing_rows.clone());
-        let after_pruning = doubt.count();
-        let incomplete = (events + unreadable + entries + after_pruning > 0
-            || !missing_rows.is_empty())
-        .then_some(Finding::Incomplete {
-            events,
-            unreadable,
-            entries,
-            after_pruning,
-            missing_rows,
-        });
-        let (mut overtaken, extremities) = (opened.overtaken_in_gaps()?, opened.childless.clone());
+        let Survey { resets, states, verdicts, overtaken, perhaps_reset, unexamined } =
+            Survey::of(&mut opened)?;
+        let extremities = opened.childless.clone();
         let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
         let present = room.present()?;
-        let mut found = resets(room, &present.heads, present.state)?;
-        found.extend(resets_behind_gaps(room, &opened.behind_gaps, present.state, &found)?);
-        // An entry that cannot be judged is left out of the state after a gap, which is no loss.
-        let unjudged = HashSet::<_>::from_iter(unjudged.into_iter().filter_map(|it| it.key));
-        found.retain(|it| {
-            let is_left_out = it.kind == ResetKind::Gap && it.winner.is_none();
-            !(is_left_out && unjudged.contains(&(it.event_type.clone(), it.state_key.clone())))
-        });
-        let history = room.events();
-        let reset = found.iter().map(|it| history.names().find(&it.event_type, &it.state_key));
-        let reset = HashSet::<_>::from_iter(reset);
-        overtaken.retain(|&it| !reset.contains(&history.key_at(it)));
-        found.retain(|it| {
-            let key = history.names().find(&it.event_type, &it.state_key);
-            !doubt.covers(it.at.and_then(|id| history.find(&id)), key)
-        });
-        let mut findings = Vec::from_iter(found.into_iter().map(Finding::StateReset));
+        let mut findings = Vec::from_iter(resets.into_iter().map(Finding::StateReset));
         for discrepancy in states {
             findings.push(Finding::WrongState(WrongState::of(
                 room,
@@ -167,11 +129,13 @@ impl RoomAudit {
                 assumed: room.footing(event) != Footing::Resolved,
             });
         }
-        findings.extend(incomplete);
-        if overtaken.len() + extremities.len() > 0 {
-            let open = |it| Ok(OpenEntry { event_id: room.id_of(it), event: describe(room, it)? });
-            let entries = overtaken.into_iter().map(open).collect::<Result<_>>()?;
-            findings.push(Finding::CannotTell { entries, extremities });
+        findings.extend(unexamined.map(Finding::Incomplete));
+        if overtaken.len() + extremities.len() + perhaps_reset.len() > 0 {
+            let mut open =
+                |it| Ok(OpenEntry { event_id: room.id_of(it), event: describe(room, it)? });
+            let entries = overtaken.into_iter().map(&mut open).collect::<Result<_>>()?;
+            let resets = perhaps_reset.into_iter().map(open).collect::<Result<_>>()?;
+            findings.push(Finding::CannotTell { entries, extremities, resets });
         }
         Ok(Self {
             room_id: room.room().room_id().into(),

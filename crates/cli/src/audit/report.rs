@@ -6,11 +6,11 @@ use std::mem::discriminant;
 use console::style;
 use roomstate_event::EventId;
 use roomstate_explain::{Repair, Reset, ResetKind};
-use roomstate_offline::RoomListing;
+use roomstate_offline::{RoomListing, Unexamined};
 use serde::Serialize;
 
 use super::findings::{Finding, OpenEntry, RoomAudit, Totals, WrongState};
-use crate::output::{Count, KeyName, Printable, date};
+use crate::output::{Count, KeyName, Printable, PrintableJson, date};
 
 /// How many entries of one wrong state are shown. `--json` has them all.
 const MOST_ENTRIES: usize = 10;
@@ -78,7 +78,13 @@ impl Display for Finding {
                     None => write!(f, "rejected {}. The rules accept it.", Printable(event)),
                 }
             }
-            Self::Incomplete { events, unreadable, entries, after_pruning, missing_rows } => {
+            Self::Incomplete(Unexamined {
+                events,
+                unreadable,
+                entries,
+                after_pruning,
+                missing_rows,
+            }) => {
                 write!(f, "  {} Nothing can be said of:", style("INCOMPLETE").yellow().bold())?;
                 let parts = [
                     (Count(*events, "event"), "without a state. For a dump, give --assumptions"),
@@ -93,7 +99,7 @@ impl Display for Finding {
                 parts.try_for_each(|(count, what)| write!(f, "\n    {count} {what}"))?;
                 if missing_rows.is_empty() { Ok(()) } else { write!(f, "\n    {missing_rows}") }
             }
-            Self::CannotTell { entries, extremities } => {
+            Self::CannotTell { entries, extremities, resets } => {
                 let label = style("CANNOT TELL").yellow().bold();
                 write!(f, "  {label} Only events that the database lacks could show:")?;
                 for OpenEntry { event_id, event } in entries.iter().take(MOST_ENTRIES) {
@@ -101,7 +107,13 @@ impl Display for Finding {
                     write!(f, "\n    whether {event} was replaced, or its branch was dropped")?;
                     write_ids(f, [("event", Some(*event_id))])?;
                 }
-                if let more @ 1.. = entries.len().saturating_sub(MOST_ENTRIES) {
+                for OpenEntry { event_id, event } in resets.iter().take(MOST_ENTRIES) {
+                    let event = Printable(event);
+                    write!(f, "\n    whether {event} was reset, or lost to a concurrent change")?;
+                    write_ids(f, [("event", Some(*event_id))])?;
+                }
+                let unlisted = [entries, resets].map(|it| it.len().saturating_sub(MOST_ENTRIES));
+                if let more @ 1.. = unlisted[0] + unlisted[1] {
                     write!(f, "\n    ... and {more} more")?;
                 }
                 extremities.iter().take(MOST_ENTRIES).try_for_each(|id| {
@@ -220,15 +232,14 @@ fn write_reset(f: &mut Formatter<'_>, reset: &Reset) -> fmt::Result {
     if !reset.in_effect {
         return write!(f, "\n    That entry has changed since, so there is nothing to put back.");
     }
-    if reset.repairs.is_empty() {
-        let why = "That event is redacted, so there is no content to put back";
-        return write!(f, "\n    It is still in effect. {why}.");
+    if let Some(why) = &reset.no_repair {
+        return write!(f, "\n    It is still in effect. {why}");
     }
     write!(f, "\n    It is still in effect. To put it back:")?;
     reset.repairs.iter().try_for_each(|Repair { sender, event_type, state_key, content }| {
         let sender = Printable(sender.as_deref().unwrap_or("somebody who first regains the power"));
         let key = KeyName(event_type, state_key);
-        write!(f, "\n      {sender} sends {key} with {}", Printable(&content.to_string()))
+        write!(f, "\n      {sender} sends {key} with {}", PrintableJson(content.get()))
     })
 }
 

@@ -102,6 +102,11 @@ pub fn compare(args: &super::Args, names: [&str; 2], theirs: &str) -> Result<Rep
         if gap.is_none() {
             report.set_split(Split { event_id, answers: None, wrong: None });
         }
+    } else if args.matrix.at.is_none()
+        && let Some(event_id) = search.any_rejected(&heads)?
+    {
+        // No later state shows it yet, but a server builds only on what it has accepted.
+        report.set_split(Split { event_id, answers: None, wrong: None });
     }
     if heads.is_empty() {
         report.set_heads_unknown();
@@ -183,6 +188,15 @@ impl Search {
 
     fn is(&mut self, wanted: Probe, id: &EventId) -> Result<bool> {
         Ok(self.probe(id)? == wanted && !(wanted == Probe::Unknown && self.is_rejected(id)?))
+    }
+
+    fn any_rejected(&mut self, ids: &[EventId]) -> Result<Option<EventId>> {
+        for id in ids {
+            if self.is_rejected(id)? {
+                return Ok(Some(*id));
+            }
+        }
+        Ok(None)
     }
 
     fn is_rejected(&mut self, id: &EventId) -> Result<bool> {

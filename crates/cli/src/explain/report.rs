@@ -39,7 +39,7 @@ impl Display for Report {
         }
         if self.0.contradicts_store {
             let warning = "What is stored is NOT what the resolver works out now. Compare this \
-                           server with another: `roomstate diff`.";
+                           server with another: `roomstate diff`. For a database: `roomstate audit`.";
             write!(f, "\n\n{}", style(warning).red().bold())?;
         }
         // Whoever asks about one entry cares for the verdict only if it is a surprise.

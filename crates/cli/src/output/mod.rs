@@ -317,13 +317,28 @@ impl Display for Printable<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.chars().try_for_each(|character| match character {
             _ if character.is_control() => character.escape_debug().fmt(f),
-            // Line and paragraph separators, and what sets the direction of writing.
-            '\u{61c}'
-            | '\u{200e}'
-            | '\u{200f}'
-            | '\u{2028}'..='\u{202e}'
-            | '\u{2066}'..='\u{2069}' => character.escape_unicode().fmt(f),
+            _ if steers_text(character) => character.escape_unicode().fmt(f),
             _ => character.fmt(f),
         })
     }
+}
+
+/// The same for canonical JSON, which keeps its meaning.
+pub struct PrintableJson<'a>(pub &'a str);
+
+impl Display for PrintableJson<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.chars().try_for_each(|it| match it.is_control() || steers_text(it) {
+            true => write!(f, "\\u{:04x}", u32::from(it)),
+            false => it.fmt(f),
+        })
+    }
+}
+
+/// Line and paragraph separators, and what sets the direction of writing.
+fn steers_text(character: char) -> bool {
+    matches!(
+        character,
+        '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+    )
 }

@@ -177,7 +177,7 @@ fn agrees(field: &str, holds: bool) -> Result<()> {
 fn check_event(field: &str, claimed: Raw, event: &Pdu, checked: &mut Checked) -> Result<()> {
     let (claimed, proven) = (claimed.get(), event.to_json());
     for part in UNHASHED_FIELDS {
-        if json::get(claimed, part) != json::get(&proven, part) {
+        if json::get(claimed, part).or(json::get(&proven, part)).is_some() {
             checked.unchecked.push(format!("{field}.{part}"));
         }
     }

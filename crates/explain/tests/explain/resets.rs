@@ -173,7 +173,7 @@ fn a_newer_entry_that_no_parent_has_is_no_reset() {
     }
 }
 
-fn all_resets(room: &mut Room<MemoryLog>) -> Vec<Reset> {
+pub fn all_resets(room: &mut Room<MemoryLog>) -> Vec<Reset> {
     let (ids, heads) = (room.heads(), Vec::from_iter(room.events().heads()));
     let present = room.state_after(&ids).unwrap();
     resets(room, &heads, present).unwrap()
@@ -418,4 +418,18 @@ fn a_former_moderator_s_backdated_ban_and_unban_do_not_hide_an_undone_ban() {
     }
     script.add(script.message(&[script.head, demotion]));
     assert!(reset_of(&mut script, lost).is_some_and(|it| it.in_effect));
+}
+
+#[test]
+fn the_demotion_is_the_cause_although_the_power_levels_have_changed_again() {
+    let mut script = room(RoomVersion::V12);
+    let (fork, ban) = (script.head, set_carol(&mut script, BOB, "ban"));
+    script.head = fork;
+    let demotion = set_level(&mut script, 0);
+    let later = set(&mut script, ALICE, POWER_LEVELS, "", json!({"users": {"@zed:b.test": 10}}));
+    let explanation = merge(&mut script, &[ban, later]);
+    assert_eq!(contest(&explanation, MEMBER, CAROL).rollback.as_ref().unwrap().by, Some(demotion));
+    let reset = reset_of(&mut script, ban).unwrap();
+    assert_eq!(reset.because_of, Some(demotion));
+    assert!(reset.why.contains(&format!("demoted {BOB}")), "{}", reset.why);
 }

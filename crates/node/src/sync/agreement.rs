@@ -67,6 +67,12 @@ impl Syncing {
     /// Asks our replicas, and some others that hold the room.
     pub async fn agreements(&self, room: &RoomHandle) -> Vec<ServerAgreement> {
         let mut others = self.room(room).residents(MAX_ASKED);
+        // One that has stopped answering is recommended no longer, and must not drop out of the list.
+        let known =
+            room.run(Priority::Live, |room| Ok(room.known_residents()?.names.clone())).await;
+        for name in known.into_iter().flatten() {
+            others.extend((!others.contains(&name)).then_some(name));
+        }
         others.retain(|name| !self.context().settings.is_replica(name));
         let listed = self.context().settings.replica_names().into_iter();
         let mut names = Vec::from_iter(listed.chain(others).take(MAX_ASKED));

@@ -180,6 +180,8 @@ fn read_room(connection: &mut Connection, room_id: &str) -> Result<RoomData, Inp
         stored.groups.number(event_id(row.text(0)), Some((row.text(1), row.text(2))))
     })?;
     let lost = missing_rows::lost_events(connection, room_id)?;
+    let out_of_band = arrivals.iter().filter(|it| it.is_outlier && it.is_out_of_band);
+    stored.out_of_band = out_of_band.map(|it| it.id).collect();
     let timeline = arrivals.iter().filter(|it| !it.is_outlier).map(|it| it.id).collect();
     let (mut missing, claims) =
         missing_rows::in_room(connection, room_id, &stored, arrivals, &current)?;

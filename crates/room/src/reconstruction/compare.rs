@@ -104,7 +104,10 @@ impl<L: Log> Reconstruction<L> {
         };
         let is_disputed = |&event: &Event| match rejected.contains(&history.id(event)) {
             true => history.verdict(event).is_ok() && self.footing(event) != Footing::Outlier,
-            false => history.verdict(event).is_err(),
+            false => {
+                history.verdict(event).is_err()
+                    && !self.stored.out_of_band.contains(&history.id(event))
+            }
         };
         (0..history.len()).map(Event::from_index).filter(is_disputed).collect()
     }

@@ -36,6 +36,8 @@ pub struct Reconstruction<L> {
     /// Redacted copies that are assumed to do, of events that count only whole.
     copies: HashMap<EventId, Pdu>,
     redactions: Redactions,
+    /// The redacted forms of whole copies. A homeserver has judged by those since their redaction.
+    read_as_redacted: HashMap<EventId, Pdu>,
     /// The room's history with the assumed events. Without assumptions there is none.
     fork: Option<Fork>,
     /// For each event that only the fork has, the assumptions that it rests on.
@@ -88,6 +90,7 @@ impl<L: Log> Reconstruction<L> {
         let mut this = Self {
             copies: copies.map(|copy| (copy.id(), copy)).collect(),
             redactions: Redactions::resolved_in(&mut room)?,
+            read_as_redacted: HashMap::new(),
             room,
             stored,
             fork: None,
@@ -101,6 +104,9 @@ impl<L: Log> Reconstruction<L> {
         let has_states = !this.stored.states.is_empty() || this.stored.current.is_some();
         if !this.copies.is_empty() || (has_states && this.room.waiting_len() > 0) {
             this.build()?;
+        }
+        if this.stored.rejected.is_some() {
+            this.read_as_redacted = this.redacted_forms()?;
         }
         Ok(this)
     }

@@ -1,6 +1,8 @@
-//! Telling where a homeserver may differ from us only because it has pruned an event since.
+//! Telling where a homeserver may differ from us only because an event is redacted.
 //!
-//! It judged by whole copies. Redaction strips the keys of a third-party invite and the token that
+//! It judged by the whole copy until the redaction came, and by the redacted one afterwards. It
+//! prunes the row days later.
+//! Redaction strips the keys of a third-party invite and the token that
 //! redeems it, the levels for notifications, before room version 11 the level for invites, and in
 //! version 8 the user who has vouched for a join. A check that needs none of that came out there as
 //! it does here, unless it rests on an earlier check that does.
@@ -51,7 +53,7 @@ impl<L: Log> Reconstruction<L> {
         states: &[Discrepancy],
     ) -> Result<InDoubt, RoomError> {
         let mut doubt = InDoubt::default();
-        if self.copies.is_empty() {
+        if self.copies.is_empty() && self.read_as_redacted.is_empty() {
             return Ok(doubt);
         }
         let rejected = self.rejected_outliers();
@@ -172,7 +174,8 @@ impl<L: Log> Reconstruction<L> {
     }
 
     fn pruned(&self, event: Event) -> Option<&Pdu> {
-        self.copies.get(&self.events().id(event))
+        let id = self.events().id(event);
+        self.copies.get(&id).or_else(|| self.read_as_redacted.get(&id))
     }
 
     fn depends_on(&self, event: Event, copy: &Pdu) -> bool {

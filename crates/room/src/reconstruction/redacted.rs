@@ -46,6 +46,20 @@ impl<L: Log> Reconstruction<L> {
         Ok(false)
     }
 
+    /// What is left of the redacted events of which the rules read more.
+    pub(super) fn redacted_forms(&mut self) -> Result<HashMap<EventId, Pdu>, RoomError> {
+        let targets = self.redactions.0.keys().filter_map(|id| self.events().find(id));
+        let targets = Vec::from_iter(targets.filter(|&it| self.events().key_at(it).is_some()));
+        let mut forms = HashMap::new();
+        for target in targets {
+            let event = self.pdu(target)?;
+            if event.redacted().is_too_redacted() && self.has_redaction_of(&event)? {
+                forms.insert(event.id(), event.redacted());
+            }
+        }
+        Ok(forms)
+    }
+
     fn may_redact_others(&mut self, redaction: Event) -> Result<bool, RoomError> {
         let history = self.events();
         let cited = |key| {

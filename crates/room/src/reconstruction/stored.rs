@@ -24,6 +24,8 @@ pub struct Stored {
     pub extremities: Vec<EventId>,
     /// A homeserver's rejections. It has accepted all its other events.
     pub rejected: Option<HashSet<EventId>>,
+    /// The invites, and the answers to them, that it keeps for its users without any verdict.
+    pub out_of_band: HashSet<EventId>,
 }
 
 /// The stored state at one event.

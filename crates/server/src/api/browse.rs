@@ -7,7 +7,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId, json};
+use roomstate_explain::predecessor;
 use roomstate_federation::MatrixError;
 use roomstate_node::keys::RoomKeys;
 use roomstate_resolve::{Event, World};
@@ -100,6 +101,9 @@ struct Node {
     /// Only under `roomstate inspect`, where a room has gaps: "assumed", "after_gap" or "outlier".
     #[serde(skip_serializing_if = "Option::is_none")]
     footing: Option<&'static str>,
+    /// "unban" for a leave after a ban, and "profile" for a join after a join.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    change: Option<&'static str>,
     /// The rule that rejects it.
     reason: Option<String>,
     /// How many events this server resolved before it.
@@ -125,7 +129,7 @@ struct Outline {
     state_key: Option<String>,
     sender: String,
     origin_server_ts: i64,
-    /// Null if it has more than 1 KiB.
+    /// If it has more than 1 KiB, only its `membership`, or else null.
     #[schema(value_type = Option<Object>)]
     content: Option<Raw>,
     /// Present if a notary of the room has signed its key, and our own sources contradict that key.
@@ -248,6 +252,11 @@ impl SearchQuery {
 }
 
 impl Focus {
+    /// Whether it asks for the end of the room.
+    pub fn is_newest(&self) -> bool {
+        self.at.is_none() && self.position.is_none() && self.seek.is_none()
+    }
+
     /// The events around the one that the query leads to.
     pub async fn graph(self, reader: &impl RoomReader) -> Result<Graph, MatrixError> {
         let (at, limit, keys) = (self.find(reader).await?, bounded(self.limit), reader.keys());
@@ -317,8 +326,15 @@ async fn find_by_id(reader: &impl RoomReader, text: &str) -> Result<EventId, Mat
     }
     let prefix = format!("${}", text.trim_start_matches('$').trim_end_matches(['…', '.']));
     let seek = Seek::before(Position::new(u32::MAX as usize), Landmark::Prefix(prefix.clone()));
-    let found = if prefix.len() < SHORTEST_ID { None } else { found_by(reader, seek).await? };
-    found.ok_or_else(|| MatrixError::not_found("that is not the ID of any event"))
+    let unknown = || MatrixError::not_found("that is not the ID of any event");
+    if prefix.len() < SHORTEST_ID {
+        return Err(unknown());
+    }
+    if let Some(found) = found_by(reader, seek).await? {
+        return Ok(found);
+    }
+    let begins_so = move |id: &EventId| id.to_string().starts_with(&prefix);
+    reader.run(|room| Ok(room.unjudged().find(begins_so))).await?.ok_or_else(unknown)
 }
 
 async fn found_by(reader: &impl RoomReader, seek: Seek) -> Result<Option<EventId>, MatrixError> {
@@ -332,8 +348,15 @@ impl Node {
         let verdict = event.map(|event| history.verdict(event));
         let missing = pdu.prev_events().iter().chain(pdu.auth_events()).filter(|id| !room.has(id));
         let auth_of = |event| history.auth_of(event).iter().map(|&it| history.id(it)).collect();
+        let membership = |event: Option<Event>| history.auth_fields_at(event?).membership();
+        let replaced = event.and_then(|it| predecessor(history, it));
         Self {
             event: Outline::of(pdu, keys),
+            change: match (membership(replaced), membership(*event)) {
+                (Some(Membership::Ban), Some(Membership::Leave)) => Some("unban"),
+                (Some(Membership::Join), Some(Membership::Join)) => Some("profile"),
+                _ => None,
+            },
             status: match verdict {
                 Some(Ok(())) => "accepted",
                 Some(Err(_)) => "rejected",
@@ -357,7 +380,10 @@ impl Node {
 
 impl Outline {
     fn of(event: &Pdu, keys: Option<&RoomKeys>) -> Self {
-        let content = Some(event.content()).filter(|it| it.len() <= MAX_CONTENT_BYTES);
+        let membership = json::get(event.content(), "membership");
+        let shortened = membership.map(|it| json::with_member("{}", "membership", it));
+        let mut forms = [event.content()].into_iter().chain(shortened.as_deref());
+        let content = forms.find(|it| it.len() <= MAX_CONTENT_BYTES);
         Self {
             key_contradicted: keys.is_some_and(|keys| keys.is_contradicted(event)),
             event_id: event.id(),

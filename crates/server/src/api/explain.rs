@@ -5,13 +5,14 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_certificate::At;
-use roomstate_event::RoomId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_explain::{
     ExplainError, Explanation, Findings, Inquiry, Question, Reset, ResetSearch,
 };
 use roomstate_federation::MatrixError;
 use roomstate_node::pace::Pace;
-use roomstate_node::{JobError, LiveRoom, Priority, errors};
+use roomstate_node::{JobError, errors};
+use roomstate_resolve::Event;
 use roomstate_room::RoomView;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
@@ -87,10 +88,10 @@ pub(super) async fn resets(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<Resets>, MatrixError> {
-    let (turn, room) = (take_turn(&server)?, server.room(&room_id)?);
-    let reader = LiveReader::begin(room.clone()).await?;
-    let present = |room: &mut LiveRoom| Ok((room.present().parents()?, room.present().state()?));
-    let (parents, state) = room.run(Priority::Bulk, present).await?;
+    let (turn, place) = (take_turn(&server)?, Place { assumed: true, ..Place::default() });
+    let Located { room, at, present, .. } = place.resolve(&server, &room_id).await?;
+    let (reader, parents) = (LiveReader::begin(room).await?, at.events().to_vec());
+    let state = reader.run(move |room| Ok(room.state_at(&at)?)).await?;
     let (mut search, mut is_finished) = (ResetSearch::new(state), false);
     while !is_finished {
         let parents = parents.clone();
@@ -111,7 +112,12 @@ pub(super) async fn resets(
             .run(move |room| Ok((search.describe(&findings, room).map(|()| search)?, findings)));
         (search, _) = describe.await?;
     }
-    Ok(Json(Resets::of(search.found())))
+    let is_incomplete = present.is_some_and(|it| it.waiting + it.unmerged > 0);
+    let finish = reader.run(move |room| {
+        let (undecided, all) = (search.undecided(room)?, search.finish(room)?);
+        Ok(Resets::of(room, &all, &undecided, is_incomplete))
+    });
+    finish.await.map(Json)
 }
 
 /// A room's state resets, the newest first.
@@ -121,12 +127,22 @@ pub(super) struct Resets {
     resets: Vec<Reset>,
     /// How many there are in all.
     total: usize,
+    /// Present if some events could not be looked at, so that there may be more.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    incomplete: bool,
+    /// The state events of which only missing events could show whether they were reset.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false, value_type = Vec<String>)]
+    cannot_tell: Vec<EventId>,
 }
 
 impl Resets {
     /// Lists the newest of `all`, which has ancestors first.
-    pub fn of(all: &[Reset]) -> Self {
-        Self { resets: all.iter().rev().take(MOST_RESETS).cloned().collect(), total: all.len() }
+    pub fn of(room: &impl RoomView, all: &[Reset], undecided: &[Event], incomplete: bool) -> Self {
+        let resets = all.iter().rev().take(MOST_RESETS).cloned().collect();
+        let cannot_tell = undecided.iter().map(|&it| room.id_of(it)).collect();
+        Self { resets, total: all.len(), incomplete, cannot_tell }
     }
 }
 

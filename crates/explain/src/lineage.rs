@@ -1,0 +1,39 @@
+//! The entries that one key has had, one in the place of another.
+
+use roomstate_resolve::{Event, History, StateId, World};
+use roomstate_rules::{Key, check};
+
+use crate::excerpt::predecessor;
+
+/// Whether `newer` took the place of `older`, or of an entry that did, and so on.
+pub fn descends(history: &History, newer: Event, older: Event) -> bool {
+    lineage(history, newer).find(|&event| event <= older) == Some(older)
+}
+
+/// An entry, the one that it replaced, and so on.
+pub fn lineage(history: &History, newest: Event) -> impl Iterator<Item = Event> {
+    std::iter::successors(Some(newest), |&event| predecessor(history, event))
+}
+
+/// The outlier at which an entry's lineage breaks off, if that may have replaced an entry too.
+/// Only memberships and power levels cite what they replace.
+pub fn loose_end(history: &History, entry: Event) -> Option<Event> {
+    let cites_predecessor = history.key_at(entry) == Some(Key::POWER_LEVELS)
+        || history.auth_fields_at(entry).membership().is_some();
+    let oldest = lineage(history, entry).take_while(|_| !cites_predecessor).last();
+    oldest.filter(|&it| history.after(it) == StateId::EMPTY)
+}
+
+/// The change that has forbidden `lost`. Of power levels, `cause` may only have kept that change.
+pub fn first_to_forbid(history: &History, cause: Event, lost: Event) -> Event {
+    let (fields, cited) = (history.auth_fields_at(lost), history.auth_of(lost));
+    let forbids = |&levels: &Event| {
+        let mut state = |key| {
+            let mut entries = [levels].into_iter().chain(cited.iter().copied());
+            entries.find(|&it| history.key_at(it) == Some(key)).map(|it| history.auth_fields_at(it))
+        };
+        history.key_at(levels) == Some(Key::POWER_LEVELS)
+            && check(history.version(), &fields, &mut state).is_err()
+    };
+    lineage(history, cause).take_while(forbids).last().unwrap_or(cause)
+}
