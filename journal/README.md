@@ -207,6 +207,12 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Each retry of a refused `createRoom` made another room](bugs/each-retry-of-a-creation-made-a-room.md).
 - [Joins at the same time took all places for rooms, the operator's too](bugs/joins-at-once-took-all-places.md).
 - [Newer power levels ended the renewal of a demoted moderator's bans](bugs/newer-power-levels-ended-a-renewal.md).
+- [`keys add` passed over a file that was indented or had a byte order mark](bugs/keys-add-passed-over-an-indented-file.md).
+- [An export lacked the keys that had come from notaries who are no longer believed](bugs/an-export-lacked-the-keys-of-ignored-notaries.md).
+- [A second import dropped a key that the first one's room needs](bugs/a-second-import-dropped-a-key.md).
+- [A restore pinned every key that had only been fetched](bugs/a-restore-pinned-every-fetched-key.md).
+- [A retired key in the `keys` file signed requests](bugs/a-retired-key-in-the-keys-file-signed-requests.md).
+- [A server believed its own retired key](bugs/a-server-believed-its-own-retired-key.md).
 - [The inspector misnamed unbans and changes of name, and found no waiting event by a short ID](bugs/the-inspector-misnamed-unbans.md).
 - [The inspector cut the order of replay silently](bugs/the-order-of-replay-was-cut-silently.md).
 - [The inspector showed an assumed current state without a notice](bugs/an-assumed-current-state-had-no-notice.md).

@@ -219,6 +219,7 @@ def replicas_restored_in_turn_revive_no_token():
     require(not any(wrong.values()), ", and ".join(what for what in wrong if wrong[what]))
 
 
+@must_hold
 def second_import_keeps_the_first_one_s_keys():
     """A server was reinstalled, and kept its key's ID. A room from before that and one from after it are imported, each with its own
     keys. Both must stay verifiable with `GET /keys`. In the control the second import is given both keys."""

@@ -182,6 +182,18 @@ impl Keys {
     /// a list, or in a notary's answer. Whoever gives such a file vouches for it, so their
     /// signatures are not checked.
     pub fn read_file(json: &[u8]) -> Result<(Self, Vec<KeyError>), KeyError> {
+        let (mut keys, mut problems) = (Self::default(), Vec::new());
+        for value in Self::values_in_file(json)? {
+            match json::canonical_with_any_numbers(value.as_bytes()) {
+                Ok(object) if object.starts_with('{') => keys.read_object(&object, &mut problems),
+                _ => problems.push(KeyError("an entry is no key document".into())),
+            }
+        }
+        Ok((keys, problems))
+    }
+
+    /// The JSON values of such a file, of which at least one is an object.
+    pub fn values_in_file(json: &[u8]) -> Result<Vec<&str>, KeyError> {
         let unusable = |error: &dyn fmt::Display| {
             KeyError(format!(r#"expected {{"server": {{"ed25519:id": "key"}}}}: {error}"#))
         };
@@ -189,17 +201,25 @@ impl Keys {
         let values =
             json::split_values(without_byte_order_mark(text)).map_err(|it| unusable(&it))?;
         let listed = Vec::from_iter(values.into_iter().flat_map(documents_in));
-        if !listed.iter().any(|value| value.starts_with('{')) {
-            return Err(unusable(&"there is no such object"));
+        match listed.iter().any(|value| value.starts_with('{')) {
+            true => Ok(listed),
+            false => Err(unusable(&"there is no such object")),
         }
-        let (mut keys, mut problems) = (Self::default(), Vec::new());
-        for value in listed {
-            match json::canonical_with_any_numbers(value.as_bytes()) {
-                Ok(object) if object.starts_with('{') => keys.read_object(&object, &mut problems),
-                _ => problems.push(KeyError("an entry is no key document".into())),
+    }
+
+    /// The server, the ID and the `expired_ts` of each key that such a file's documents have retired.
+    pub fn retirements_in_file(json: &[u8]) -> Result<Vec<(String, String, i64)>, KeyError> {
+        let mut retired = Vec::new();
+        for value in Self::values_in_file(json)? {
+            let document = json::canonical_with_any_numbers(value.as_bytes()).unwrap_or_default();
+            let field = |name| json::get(&document, name).unwrap_or("{}");
+            let Some(server) = json::string(field("server_name")) else { continue };
+            for (key_id, listed) in json::members(field("old_verify_keys")) {
+                let expired_ms = json::get(listed, "expired_ts").and_then(json::integer);
+                retired.push((server.to_string(), key_id.into(), expired_ms.unwrap_or(i64::MAX)));
             }
         }
-        Ok((keys, problems))
+        Ok(retired)
     }
 
     /// Reads a key document, which speaks for its own server alone, or else keys by their servers.

@@ -161,7 +161,7 @@ impl Keyring {
         for (server, key_id, key) in keys.iter() {
             let is_known = self.event_keys().contains(server, key_id, key);
             if !is_known
-                && self.0.exclusive.get(server, key_id).is_none()
+                && self.0.exclusive.read().get(server, key_id).is_none()
                 && let Some(document) =
                     KeyDocument::vouching(server, key_id, key, self.signing_key())
             {

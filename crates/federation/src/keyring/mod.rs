@@ -52,12 +52,12 @@ struct Inner {
     pinned: RwLock<Keys>,
     /// Those of `pinned` that sign requests although no valid document lists them.
     pinned_for_requests: RwLock<Keys>,
-    /// Those that were pinned at the start. No document adds another key under one of their IDs.
-    exclusive: Keys,
+    /// Those that were pinned for requests at the start. No document adds a key under their IDs.
+    exclusive: RwLock<Keys>,
     /// The appointments that we have made as a notary.
     appointments: Mutex<Vec<Appointment>>,
-    /// By ID, when our own earlier keys went out of use.
-    retirements: Mutex<HashMap<String, i64>>,
+    /// By server and ID, when our own earlier keys, and the operator's retired ones, went out of use.
+    retirements: RwLock<HashMap<String, HashMap<String, i64>>>,
     archive: Mutex<Archive>,
     /// The document that we publish. Every newcomer asks its witnesses for theirs.
     own: Mutex<Option<KeyDocument>>,
@@ -85,9 +85,9 @@ impl Keyring {
             with_lent: RwLock::default(),
             pinned: RwLock::new(pinned.clone()),
             pinned_for_requests: RwLock::new(pinned.clone()),
-            exclusive: pinned,
+            exclusive: RwLock::new(pinned),
             appointments: Mutex::default(),
-            retirements: Mutex::default(),
+            retirements: RwLock::default(),
             archive: Mutex::default(),
             own: Mutex::default(),
             fetches: Mutex::default(),
@@ -98,15 +98,27 @@ impl Keyring {
     }
 
     /// Lets only these of the pinned keys sign requests. The others still count for events, and sign
-    /// requests only while a valid document lists them.
+    /// requests only while a valid document lists them. They shut no other key out.
     pub fn pin_for_requests_only(&self, keys: Keys) {
+        *self.0.exclusive.write() = keys.clone();
         *self.0.pinned_for_requests.write() = keys;
     }
 
-    /// Says when one of our own earlier keys went out of use. We publish every key that is known
-    /// under our name, and without this it counts as retired since it was first published.
-    pub fn date_retirement(&self, key_id: &str, expired_ms: i64) {
-        self.0.retirements.lock().insert(key_id.into(), expired_ms);
+    /// Says when a key went out of use, where no fetched document does. We publish every key that is
+    /// known under our name, and without this it counts as retired since it was first published.
+    pub fn date_retirement(&self, server: &str, key_id: &str, expired_ms: i64) {
+        let mut all = self.0.retirements.write();
+        all.entry(server.into()).or_default().insert(key_id.into(), expired_ms);
+    }
+
+    fn retirement(&self, server: &str, key_id: &str) -> Option<i64> {
+        self.0.retirements.read().get(server)?.get(key_id).copied()
+    }
+
+    /// Whether a key may have been stolen, by anybody's word that counts. Nothing else decides that.
+    fn is_retired(&self, server: &str, key_id: &str) -> bool {
+        self.retirement(server, key_id).is_some()
+            || self.0.archive.lock().has_retired(server, key_id)
     }
 
     /// Takes back what was given to the [`SaveDocument`] hook, without checking it again.
@@ -157,7 +169,13 @@ impl Keyring {
     /// The keys that a `signer` of an event may have used, and had given up by the event's timestamp.
     pub fn expired_keys(&self, signer: &str, event: &Pdu) -> Keys {
         let ids = event.signatures().filter(|it| it.server == signer).map(|it| it.key_id).collect();
-        self.0.archive.lock().expired_keys(signer, &ids, event.origin_server_ts())
+        let sent_ms = event.origin_server_ts();
+        let mut expired = self.0.archive.lock().expired_keys(signer, &ids, sent_ms);
+        for id in ids.iter().filter(|id| self.retirement(signer, id).is_some_and(|it| it < sent_ms))
+        {
+            self.keys().with_id(signer, id).for_each(|key| _ = expired.insert(signer, id, *key));
+        }
+        expired
     }
 
     /// The keys under which these witnesses' statements count: none that may have been stolen.
@@ -171,7 +189,7 @@ impl Keyring {
     pub async fn obtain_witness_key(&self, witness: &str, key_id: &str) {
         let is_settled = || {
             self.unretired_keys(witness).get(witness, key_id).is_some()
-                || self.0.archive.lock().has_retired(witness, key_id)
+                || self.is_retired(witness, key_id)
         };
         self.find((witness, key_id), None, is_settled).await;
     }
@@ -252,22 +270,19 @@ impl Keyring {
     fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
         let mut keys =
             Vec::from_iter(self.0.pinned_for_requests.read().with_id(server, key_id).copied());
-        let archive = self.0.archive.lock();
-        for key in archive.request_keys(server, key_id, now()) {
+        for key in self.0.archive.lock().request_keys(server, key_id, now()) {
             if !keys.contains(&key) {
                 keys.push(key);
             }
         }
-        if archive.has_retired(server, key_id) { Vec::new() } else { keys }
+        if self.is_retired(server, key_id) { Vec::new() } else { keys }
     }
 
     /// A server's keys without the retired ones, which may have been stolen.
     fn unretired_keys(&self, server: &str) -> Keys {
         let (known, mut unretired) = (self.keys().only_of([server]), Keys::default());
         for (key_id, key) in known.of(server) {
-            if self.is_vouched_for(server, key_id, key)
-                && !self.0.archive.lock().has_retired(server, key_id)
-            {
+            if self.is_vouched_for(server, key_id, key) && !self.is_retired(server, key_id) {
                 unretired.insert(server, key_id, *key);
             }
         }
@@ -315,7 +330,7 @@ impl Keyring {
         let server = document.server();
         let known = self.keys().only_of([server]);
         let contradicts = |listed: &ListedKey| {
-            self.0.exclusive.get(server, &listed.id).is_some()
+            self.0.exclusive.read().get(server, &listed.id).is_some()
                 && !known.contains(server, &listed.id, &listed.key)
         };
         if document.keys().iter().any(contradicts) {

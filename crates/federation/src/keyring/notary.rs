@@ -147,7 +147,9 @@ impl Keyring {
     fn own_document(&self) -> Option<KeyDocument> {
         let (key, now) = (self.0.client.signing_key(), now_ms());
         let retire = |(id, &key): (&str, _)| {
-            let expired_ms = *self.0.retirements.lock().entry(id.into()).or_insert(now);
+            let mut all = self.0.retirements.write();
+            let own = all.entry(self.own_name().into()).or_default();
+            let expired_ms = *own.entry(id.into()).or_insert(now);
             RetiredKey { id: id.into(), key, expired_ms }
         };
         let retired: Vec<_> =

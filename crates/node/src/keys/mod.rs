@@ -28,7 +28,7 @@ pub use self::room::verified::{Unverified, Verified};
 pub use self::room::{RoomKeys, save_documents};
 pub(crate) use self::seek::{DocumentPage, DocumentQuery};
 pub use self::status::{KeyStatus, WantedKey};
-pub(crate) use self::stored::pin;
+pub(crate) use self::stored::pin_imported;
 pub use self::succession::create_successor;
 use crate::{Records, Settings};
 

@@ -34,8 +34,10 @@ pub(super) fn open_keyring(
     // Our own key is pinned too, because the events that it has signed outlive a change of key.
     let (mut pinned, own) = (Keys::default(), client.signing_key());
     pinned.insert(own.server(), own.key_id(), own.verifying_key());
+    let mut retired_in_file = Vec::new();
     if let Some(file) = &settings.keys {
         add_missing(&mut pinned, &read_keys(file)?);
+        retired_in_file = Keys::retirements_in_file(&fs::read(file)?)?;
     }
     // A backup, an import or an earlier keys file does not say which of its keys have expired.
     let for_requests = pinned.clone();
@@ -61,7 +63,8 @@ pub(super) fn open_keyring(
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
     keyring.pin_for_requests_only(for_requests);
-    retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
+    retired_in_file.iter().for_each(|(server, id, ms)| keyring.date_retirement(server, id, *ms));
+    retired.iter().for_each(|(id, ms)| keyring.date_retirement(&settings.name, id, *ms));
     keyring.set_replicas(settings.replica_names());
     keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
     keyring.borrow_from(lenders(settings, own_key_is_new)?);
@@ -99,14 +102,29 @@ fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<KeySources> {
     Ok(KeySources { replicas, witnesses, threshold, own_key_is_new })
 }
 
-/// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
-/// the operator's later word wins.
-pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
+/// The rows of the keys that have ever been pinned here, and those keys as JSON.
+fn read_pinned(records: &mut Database) -> io::Result<(Vec<Vec<u8>>, Vec<u8>)> {
     let (mut rows, mut stored) = (Vec::new(), Vec::new());
     records.each(PINNED_TABLE, |row, piece| {
         rows.push(row.to_vec());
         stored.extend_from_slice(piece);
     })?;
+    Ok((rows, stored))
+}
+
+/// Pins an import's keys beside any others under their IDs, which other rooms may need.
+pub(crate) fn pin_imported(records: &mut Database, mut keys: Keys) -> io::Result<()> {
+    let (rows, stored) = read_pinned(records)?;
+    if !rows.is_empty() {
+        keys.extend(&read_stored(PINNED_TABLE, &stored));
+    }
+    pin(records, keys).map(drop)
+}
+
+/// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
+/// the operator's later word wins.
+fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
+    let (rows, stored) = read_pinned(records)?;
     // Usually nothing has changed, and reading thousands of keys again would slow the start.
     if keys.to_json().as_bytes() != stored {
         if !rows.is_empty() {

@@ -25,7 +25,7 @@ pub fn preload(
         let mut room = build(database)?;
         let create = room.event_at(Position::FIRST)?;
         ensure!(can_start_room(&create), "the rules reject the room's create event");
-        store.records.transact(|records| keys::pin(records, keys))?;
+        store.records.transact(|records| keys::pin_imported(records, keys))?;
         super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
         room.log_mut().put(super::live::FRESH_IMPORT_TABLE, b"", b"")?;

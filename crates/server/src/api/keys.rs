@@ -8,10 +8,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_event::json::Raw;
-use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey};
+use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey, json};
 use roomstate_federation::{MatrixError, read_body};
-use roomstate_node::Priority;
-use roomstate_node::keys::{KeyStore, MissingKey};
+use roomstate_node::keys::{KeyStore, MissingKey, RoomKeys};
+use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::keys::{Appointment, KeyDocument};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -80,7 +80,12 @@ pub(super) async fn known_keys(
     let keys = match room_id {
         Some(room_id) => match server.members.in_charge(&room_id) {
             Some(member) => member.keys().event_keys(),
-            None => loaded(&server, &room_id).await?.keys().event_keys(),
+            None => {
+                let room = server.room(&room_id)?;
+                let keys = room.keys().clone();
+                let read = move |room: &mut LiveRoom| Ok(keys.of_stored_events(room.log_mut())?);
+                room.run(Priority::Live, read).await?
+            }
         },
         None => server.keys().snapshot(),
     };
@@ -165,7 +170,11 @@ pub(super) async fn key_documents(
     Path(room_id): Path<RoomId>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = loaded(&server, &room_id).await?;
-    let mut documents = room.keys().documents(None, 0, usize::MAX);
+    let mut documents = match room.keys().has_notaries() {
+        true => room.keys().documents(None, 0, usize::MAX),
+        // Its notaries may have been believed when its events came.
+        false => room.run(Priority::Live, |room| Ok(RoomKeys::saved_in(room.log_mut())?)).await?,
+    };
     documents.insert(0, room.create().to_json());
     let lines = String::from_iter(documents.into_iter().map(|json| json + "\n"));
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], lines))
@@ -188,7 +197,7 @@ pub(super) async fn add_key_documents(
     body: Body,
 ) -> Result<Json<Added>, MatrixError> {
     let body = read_body(body, MAX_DOCUMENTS_BYTES).await?;
-    let lines = Vec::from_iter(String::from_utf8_lossy(&body).lines().map(String::from));
+    let lines = documents_in(&body)?;
     let room = loaded(&server, &room_id).await?;
     let new = server.key_exchange.offer(&room, &lines).await?;
     for document in lines.iter().filter_map(|line| KeyDocument::parse(line)) {
@@ -197,6 +206,22 @@ pub(super) async fn add_key_documents(
     room.run(Priority::Live, |_| Ok(())).await?;
     super::copy_decision(&server, Some(&room_id)).await?;
     Ok(Json(Added { new }))
+}
+
+/// The appointments and key documents of a file. An export's file also has the create event.
+fn documents_in(file: &[u8]) -> Result<Vec<String>, MatrixError> {
+    let is_create = |it: &str| json::get(it, "type") == Some(r#""m.room.create""#);
+    let read = |(number, value): (usize, &str)| {
+        let value = json::canonical_with_any_numbers(value.as_bytes()).unwrap_or_default();
+        let is_known = is_create(&value)
+            || KeyDocument::parse(&value).is_some()
+            || Appointment::parse(&value).is_some();
+        let unknown = || format!("entry {number} is neither an appointment nor a key document");
+        is_known.then_some(value).ok_or_else(|| MatrixError::bad_json(unknown()))
+    };
+    let unreadable =
+        |_| MatrixError::bad_json("expected appointments or key documents as JSON, in UTF-8");
+    (1..).zip(Keys::values_in_file(file).map_err(unreadable)?).map(read).collect()
 }
 
 /// A room's key documents are read from its file by its first job.

@@ -341,8 +341,23 @@ impl RoomKeys {
         Ok(())
     }
 
+    /// The keys that the events in a room's file need. If its notaries are no longer believed, some
+    /// of those count for no new event.
+    pub fn of_stored_events(&self, database: &mut Database) -> io::Result<Arc<Keys>> {
+        let mut keys = self.event_keys();
+        if !self.has_notaries() {
+            for document in Self::saved_in(database)?.iter().filter_map(|it| KeyDocument::parse(it))
+            {
+                for listed in document.keys() {
+                    Arc::make_mut(&mut keys).insert(document.server(), &listed.id, listed.key);
+                }
+            }
+        }
+        Ok(keys)
+    }
+
     /// The documents in a room's file.
-    pub(crate) fn saved_in(database: &mut Database) -> io::Result<Vec<String>> {
+    pub fn saved_in(database: &mut Database) -> io::Result<Vec<String>> {
         let mut saved = Vec::new();
         database.each(TABLE, |_, json| saved.push(String::from_utf8_lossy(json).into_owned()))?;
         Ok(saved)
