@@ -246,10 +246,24 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A server was never told that its invite had been taken back](bugs/the-end-of-an-invite-was-never-told.md).
 - [A verified join put redacted content into Synapse](bugs/the-module-put-redacted-content-into-synapse.md).
 - [The module said "verified" before it had checked the members](bugs/the-module-said-verified-before-the-members.md).
+- [What was queued for a Synapse that we had banned was lost with a disk, or by a move](bugs/a-banned-synapse-s-queue-was-lost.md).
+- [A continued export never gave content that had come late](bugs/a-continued-export-lacked-late-content.md).
+- [A source could erase any message for good by forged power levels](bugs/a-forged-state-erased-a-resolved-message.md).
+- [A server that was over its budget was told that an event did not exist](bugs/a-server-over-its-budget-was-denied-an-event.md).
+- [A server that had left a room went on telling strangers that it was public](bugs/a-server-that-had-left-called-a-room-public.md).
+- [A resident that was merely down kept redacted words, if the redaction was redacted too](bugs/a-server-that-was-down-kept-redacted-words.md).
+- [A redaction between two gaps was never obeyed](bugs/a-skipped-redaction-hid-nothing.md).
+- [A Synapse that missed the one greeting stayed silent](bugs/a-synapse-that-missed-the-greeting-stayed-silent.md).
+- [A Synapse whose kick was undone by a merge was sent nothing more](bugs/a-synapse-whose-kick-was-undone-was-sent-nothing.md).
+- [A withdrawal obeyed a redaction that the server had rightly ignored](bugs/a-withdrawal-obeyed-an-ignored-redaction.md).
+- [After a withdrawal, `hierarchy` answered a server that was banned beyond the gap](bugs/a-withdrawal-showed-a-banned-server-the-topic.md).
+- [After a withdrawal, everything between two gaps was gone from the timeline and the export](bugs/a-withdrawal-took-the-messages-between-two-gaps.md).
 - [The proof of a purged room kept a later join partial](bugs/an-old-proof-kept-a-later-join-partial.md).
 - [A Synapse without the module's folder took a false state silently](bugs/a-lost-proof-let-a-false-state-into-synapse.md).
 - [A second user's join left a room partial until a restart](bugs/a-second-join-left-a-room-partial.md).
 - [A contact kept a room partial with one spoilt signature](bugs/a-spoilt-signature-kept-a-room-partial.md).
+- [After damage to a room's file, nothing was sent to Synapse any more](bugs/damage-took-the-list-of-followers.md).
+- [One room's trouble failed Synapse's whole transaction, so a ban in another never arrived](bugs/one-room-s-trouble-failed-a-whole-transaction.md).
 - [One witness of two lifted a ban in Synapse](bugs/one-witness-of-two-lifted-a-ban-in-synapse.md).
 - [One failed request made the module drop a ban, and say "verified"](bugs/one-failed-request-made-the-module-drop-a-ban.md).
 - [A proxy's 404 ended the wait after a loss, and an emptied server's 404 made another caught up](bugs/a-404-passed-for-a-server-s-word.md).

@@ -32,6 +32,7 @@ from lib.hostile import MATRIX, Hostile, canonical, event_id
 from lib.members import Room
 from lib.scenarios import (
     CONTROL,
+    Background,
     eventually,
     must_hold,
     require,
@@ -123,6 +124,51 @@ def event_sent_in_a_partition_outlasts_the_crossing():
         unreachable()
         await_state(server, room, home.tell(room))
     require_topic_everywhere(home, server, room, topic)
+
+
+@must_hold
+def synapse_gets_everything_across_outages_purges_and_withdrawals():
+    """A's user sets one entry after another while Synapse is killed, is cut off and purges, and assumptions are withdrawn. Both states
+    must end with every acknowledged entry. In the control there are no faults."""
+    def keep_writing():
+        while not is_over:
+            event = {"sender": server.user, "type": "org.example.entry", "state_key": str(time.monotonic_ns()), "content": {}}
+            if (reply := server.call(in_room(room, "send"), event)).status == 200:
+                acknowledged.add(reply.json["event_id"])
+            time.sleep(0.1)
+
+    def crash():
+        home.kill()
+        time.sleep(3)
+        home.start()
+
+    def purge():
+        unreachable(home, server)
+        make_gap(home, room, [])
+        unreachable()
+        await_state(server, room, home.tell(room))
+
+    def withdraw_newest():
+        withdraw(server, room, max(assumptions(server, room), key=lambda it: it["made_at_ms"])["event_id"])
+        await_state(server, room, home.tell(room))
+
+    with set_up():
+        home, server, room = shared_room(patience=2)
+        acknowledged, is_over = set(), False
+        writer = Background(keep_writing)
+        for fault in [crash, purge, withdraw_newest, purge, crash, withdraw_newest]:
+            time.sleep(4)
+            CONTROL or fault()
+        is_over = True
+        writer.result()
+
+    def check():
+        home.tell(room)
+        time.sleep(2)
+        ours, theirs = entries(server, room), home.entries(room)
+        lacking = [len(acknowledged - set(it.values())) for it in (ours, theirs)]
+        require(ours == theirs and not any(lacking), f"of {len(acknowledged)} entries A and Synapse lack {lacking}. {standing(server, room)}")
+    eventually(100, check)
 
 
 def require_backlog_to_arrive(**settings):
@@ -296,6 +342,7 @@ def stuck_server_vouches_for_no_banned_user():
     require(server.membership(room, user) != "join", f"the banned user's join gets {reply.status}. Of the space, {standing(server, space)}")
 
 
+@must_hold
 def forged_state_erases_nothing():
     """A demotes the moderator of its source. The source makes a gap, with forged power levels after it, and redacts a message of
     A's on a parent from before the demotion. The operator withdraws the assumption. In the control the state is the true one."""
@@ -327,6 +374,7 @@ def forged_state_erases_nothing():
     require(within(10, lambda: content(server, room, precious)), "after the withdrawal the message is still erased")
 
 
+@must_hold
 def ignored_redaction_stays_ignored_after_a_withdrawal():
     """Beyond two gaps, A demotes a moderator, and ignores that user's backdated redaction. The missing events come, and the operator
     withdraws the assumptions, the later one first. In the control they stay."""
@@ -350,6 +398,7 @@ def ignored_redaction_stays_ignored_after_a_withdrawal():
     throughout(3, lambda: require(content(server, room, precious), "the withdrawal has erased the message"))
 
 
+@must_hold
 def withdrawal_shows_a_banned_server_nothing():
     """Beyond a gap, A bans a server's only user and denies it by an ACL. The operator withdraws the assumption, and A's user sets a
     topic. That server asks for `hierarchy`. In the control nothing is withdrawn."""
@@ -431,6 +480,7 @@ def synapse_learns_that_its_invite_has_ended():
     require(within(90, lambda: not is_invited()), "after 90 s Synapse still shows the invite")
 
 
+@must_hold
 def refilled_replica_sends_what_was_queued():
     """While Synapse is out of reach, A's user speaks and bans Synapse's only user. A loses its disk, and is refilled by its
     replicas. In the control it is only restarted."""
@@ -465,6 +515,7 @@ def gap_is_crossed_although_one_user_was_kicked_in_it():
             f"and its join has refused_by: {server.call(in_room(room, 'join')).json.get('refused_by')}")
 
 
+@must_hold
 def synapse_is_sent_to_again_after_its_kick_has_failed():
     """In a short partition, T's admin demotes A's user, who kicks the only user of S. The merge undoes that kick. In the control there is no kick."""
     with set_up():
@@ -485,6 +536,7 @@ def synapse_is_sent_to_again_after_its_kick_has_failed():
     require(within(60, lambda: home.has(name)), f"after 60 s, S lacks an event of A's that T has: {owner.has(name)}. {standing(server, room)}")
 
 
+@must_hold
 def withdrawal_keeps_the_messages_between_two_gaps():
     """A crosses a gap, its user speaks, and it crosses a second. The operator withdraws the second assumption. In the control it stays."""
     with set_up():
@@ -510,4 +562,4 @@ run([event_sent_before_a_crossing_is_kept, gap_hides_no_earlier_messages, backlo
      auto_join_follows_a_corrected_upgrade, synapse_learns_that_its_invite_has_ended, refilled_replica_sends_what_was_queued,
      gap_is_crossed_although_one_user_was_kicked_in_it, synapse_is_sent_to_again_after_its_kick_has_failed,
      backlog_reaches_a_synapse_with_its_default_limits, event_sent_in_a_partition_outlasts_the_crossing,
-     withdrawal_keeps_the_messages_between_two_gaps], seconds=240)
+     synapse_gets_everything_across_outages_purges_and_withdrawals, withdrawal_keeps_the_messages_between_two_gaps], seconds=240)

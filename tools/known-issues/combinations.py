@@ -262,6 +262,7 @@ def require_ban_to_arrive(home, server, troubled, other):
             f"70 s after its ban in another room the server has not got it, and a message there gets {try_send(server, other, {}).status}")
 
 
+@must_hold
 def suspended_member_holds_up_no_other_room():
     """A server is a member of one room with Synapse, and a resident of another. It is restarted without witnesses. Synapse's user speaks
     in the first room, and bans ours from the second. In the control the witnesses stay."""
@@ -276,6 +277,7 @@ def suspended_member_holds_up_no_other_room():
     require_ban_to_arrive(home, member, room.id, other)
 
 
+@must_hold
 def room_that_a_replica_has_deleted_holds_up_no_other():
     """Two replicas share two rooms with Synapse, and the first is deleted on B alone. Synapse's user speaks in that room, and bans A's
     from the second. In the control nothing is deleted."""
@@ -290,6 +292,7 @@ def room_that_a_replica_has_deleted_holds_up_no_other():
     require_ban_to_arrive(home, server, *rooms)
 
 
+@must_hold
 def lost_room_holds_up_no_other():
     """A is restored from a backup that lacks its newest room, and is ready. Synapse's user speaks in that room, and bans A's from
     another. In the control the backup has both rooms."""
@@ -380,6 +383,7 @@ def returning_resident_omits_no_message():
     require(pages == ["first", *said, "last"], f"the pages get 200, go back to the room's start, and have only {pages}")
 
 
+@must_hold
 def synapse_is_greeted_again():
     """Synapse gives up on two residents that are down. It is out of reach for their first 12 seconds, and then its user speaks.
     In the control it is in reach. Settings make it give up after seconds in place of minutes."""
@@ -401,6 +405,7 @@ def synapse_is_greeted_again():
     require(within(125, lambda: has_state(a, room, said)), f"125 s after the last fault A lacks Synapse's messages. {standing(a, room)}")
 
 
+@must_hold
 def server_that_was_down_obeys_a_redacted_redaction():
     """In a room of version 10, a message is redacted while B is down, and so is that redaction. In the control B is up."""
     with set_up():

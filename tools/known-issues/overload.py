@@ -158,6 +158,7 @@ def invite_is_taken_back_although_the_client_hangs_up():
             f"the invited server is not told in {len(invitee.invited_to)} of 60 rooms. The retries got {dict(retries)}")
 
 
+@must_hold
 def server_over_its_budget_is_denied_no_event():
     """A server in the room has used up its budget for large transfers, and asks for an event. It gets that, or 429.
 
@@ -196,6 +197,7 @@ def any_invite_can_be_declined():
         require(within(10, lambda: not is_shown()), f"declining gets {reply}, and the invite stays in /sync")
 
 
+@must_hold
 def server_that_has_left_gives_no_old_summary():
     """A server leaves a public room, which is then closed. It does not tell strangers that the room is public.
 

@@ -454,6 +454,7 @@ def move_keeps_an_ignored_redaction_ignored():
     throughout(5, lambda: require(b"precious" in server.event(room.id, message).body, "the move has erased a message whose redaction was ignored"))
 
 
+@must_hold
 def continued_export_has_late_content():
     """A message comes without its content, an export is taken, and the whole message is then posted and acknowledged. The export is
     continued with `?after=`. That must bring the words, or be refused. In the control the message is whole from the start."""

@@ -45,9 +45,11 @@ impl EventFinder {
         // A room with a server that speaks only Matrix is never idle, so the usual question loads none.
         let is_last = |room: &RoomHandle| Some(room.room_id()) == last.as_ref();
         all.sort_by_cached_key(|room| (room.is_idle(), !is_reader(room), !is_last(room)));
+        let mut has_searched_all = true;
         for room in all {
-            if !is_reader(&room) {
-                self.update_readers(&room).await;
+            // No retry helps with a room that cannot be read at all.
+            if !is_reader(&room) && !self.update_readers(&room).await {
+                has_searched_all &= rooms.context().losses.unreadable(room.room_id()).is_some();
             }
             let name = asker.name.clone();
             let look = move |room: &mut LiveRoom| {
@@ -59,7 +61,10 @@ impl EventFinder {
                 return Ok(Some(room));
             }
         }
-        Ok(None)
+        match has_searched_all {
+            true => Ok(None),
+            false => Err(JobError::overloaded("that event could not be searched for")),
+        }
     }
 
     fn is_reader(&self, room: &RoomHandle, server: &ServerName) -> bool {
@@ -67,28 +72,28 @@ impl EventFinder {
         readers.get(room.room_id()).is_some_and(|it| it.everybody || it.servers.contains(server))
     }
 
-    /// Reads the room's new events. A failure is not reported, since it would tell the asker of a
+    /// Reads the room's new events, and says whether it could. The error might tell the asker of a
     /// room that is not its own.
-    async fn update_readers(&self, room: &RoomHandle) {
+    async fn update_readers(&self, room: &RoomHandle) -> bool {
         loop {
             let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.end));
             let (incarnation, events) = known.unwrap_or_default();
             if events.index() == room.summary().resolved {
-                return;
+                return true;
             }
             let read = move |room: &mut LiveRoom| {
                 let start =
                     if incarnation == room.incarnation() { events } else { Position::FIRST };
                 Ok((readers_since(room, start)?, room.end()))
             };
-            let Ok((new, end)) = room.run(Priority::Bulk, read).await else { return };
+            let Ok((new, end)) = room.run(Priority::Bulk, read).await else { return false };
             let mut readers = self.readers.lock();
             let readers = readers.entry(room.room_id().into()).or_default();
             (readers.incarnation, readers.end) = (new.incarnation, new.end);
             readers.servers.extend(new.servers);
             readers.everybody |= new.everybody;
             if new.end == end {
-                return;
+                return true;
             }
         }
     }

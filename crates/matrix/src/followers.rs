@@ -40,16 +40,16 @@ pub fn follower_names(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> 
 }
 
 /// Makes followers of those servers that have a joined user, and returns the new ones.
-fn add_followers(
+pub(super) fn add_followers(
     room: &mut LiveRoom,
     mut names: Vec<ServerName>,
     is_hearsay: bool,
 ) -> Result<Vec<ServerName>, JobError> {
-    let (context, roster) = (room.context.clone(), roster(room)?);
-    let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
+    let (context, known) = (room.context.clone(), roster(room)?);
+    let places = MAX_FOLLOWERS.saturating_sub(known.followers.len());
     names.retain(|name| {
-        let runs_roomstate = roster.mistaken.contains(name) || context.settings.is_replica(name);
-        let is_known = roster.followers.contains_key(name) || is_hearsay && runs_roomstate;
+        let runs_roomstate = known.mistaken.contains(name) || context.settings.is_replica(name);
+        let is_known = known.followers.contains_key(name) || is_hearsay && runs_roomstate;
         !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
     });
     let mut added = Vec::new();
@@ -58,7 +58,10 @@ fn add_followers(
         let joins = room.joins_of(present, &name);
         let first = joins.iter().filter_map(|id| room.position(id)).min();
         let Some(first) = first.filter(|_| added.len() < places) else { continue };
-        let after = room.id_at(last_known_at(room, first));
+        let former = roster(room)?.former.get(&name).copied();
+        let dealt_with = former.and_then(|id| room.position(&id));
+        let after =
+            room.id_at(dealt_with.into_iter().fold(last_known_at(room, first), Position::max));
         store_follower(room, &name, Follower::new(Share::OwnEvents, after))?;
         added.push(name);
     }
@@ -170,7 +173,7 @@ pub(super) async fn hear_of(
 }
 
 /// Runs a job that names followers, and sees to it that each is being sent to.
-async fn follow_with(
+pub(super) async fn follow_with(
     matrix: &Matrix,
     room: &RoomHandle,
     job: impl FnOnce(&mut LiveRoom) -> Result<Vec<ServerName>, JobError> + Send + 'static,
@@ -238,6 +241,20 @@ pub(super) async fn resume(matrix: &Matrix) -> Vec<ServerName> {
         }
     }
     gateways.iter().chain(others.difference(&gateways)).cloned().collect()
+}
+
+/// The followers of all rooms, but for those that every such room's ACL denies.
+pub(super) async fn all_allowed(matrix: &Matrix) -> Vec<ServerName> {
+    let mut all = BTreeSet::new();
+    for room in matrix.rooms.all().into_iter().filter(|it| matrix.outbox.has_senders(it)) {
+        let list = |room: &mut LiveRoom| {
+            let mut names = follower_names(room)?;
+            names.retain(|name| room.present().check_acl(name).is_ok());
+            Ok(names)
+        };
+        all.extend(room.run_admitted(Priority::Bulk, list).await.unwrap_or_default());
+    }
+    all.into_iter().collect()
 }
 
 /// Wakes the senders for our own events, and adds the servers whose events followers bring.

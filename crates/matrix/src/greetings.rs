@@ -16,7 +16,8 @@ use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::time::{sleep, timeout};
 
 use super::Matrix;
-use super::followers::{self, add_follower};
+use super::followers::{self, add_follower, follow_with};
+use super::former_followers::recall_removed;
 use super::outbox::{Answer, send_transaction};
 use super::roster::roster;
 
@@ -32,15 +33,27 @@ pub(super) async fn start(matrix: Matrix, found: Vec<RoomHandle>) {
     matrix.rooms.clone().for_each_room(move |room| keep_greeting(matrix.clone(), room));
 }
 
-/// Tells each follower once that we are back. A Synapse sends only its own events, and none for ten
-/// minutes or more after a failure, unless it hears from us.
+/// Tells each follower that we are back, until it answers, and now and then that we are still here. A
+/// Synapse sends only its own events, and none for ten minutes or more after a failure, unless it hears
+/// from us. We cannot tell that it has had one.
 pub(super) async fn resume_and_greet(matrix: Matrix) {
-    let names = followers::resume(&matrix).await;
-    let greet = |name| {
-        let matrix = &matrix;
-        async move { _ = send_greeting(matrix, &name).await }
-    };
-    stream::iter(names).for_each_concurrent(GREETED_AT_ONCE, greet).await;
+    let mut names = followers::resume(&matrix).await;
+    let mut backoff = Backoff::gentle(&TIMERS.matrix.greeting_retry);
+    loop {
+        let next_round = now().time + TIMERS.matrix.greeting_round.max(time_for(names.len()));
+        while !names.is_empty() && now().time < next_round {
+            let greet = |name| {
+                let matrix = &matrix;
+                async move { send_greeting(matrix, &name).await.is_none().then_some(name) }
+            };
+            let silent = stream::iter(names).map(greet).buffer_unordered(GREETED_AT_ONCE);
+            names = silent.filter_map(ready).collect().await;
+            let pause = pause_before_retry(&mut backoff, names.len());
+            sleep(pause.min(next_round.since(now().time))).await;
+        }
+        sleep(next_round.since(now().time)).await;
+        names = followers::all_allowed(&matrix).await;
+    }
 }
 
 /// Earlier versions did not note what the operator had brought, so any of their rooms may be such.
@@ -64,6 +77,7 @@ async fn keep_greeting(matrix: Matrix, room: RoomHandle) {
     let (mut commits, mut summary) = (room.commits(), room.watch());
     let mut retries = BTreeMap::<ServerName, (Backoff, Time)>::new();
     while summary.wait_for(|it| it.standing.is_serving()).await.is_ok() {
+        let _ = follow_with(&matrix, &room, recall_removed).await;
         let Ok(unmet) = room.run(Priority::Bulk, unmet_servers).await else {
             sleep(*TIMERS.matrix.greeting_retry.start()).await;
             continue;

@@ -7,6 +7,7 @@ use roomstate_event::json::{self, Raw};
 use roomstate_event::{Pdu, RoomId, RoomVersion};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::restricted::rooms_allowed_by;
+use roomstate_node::rooms::remaining_without_us;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_protocol::admission::Sender;
 use roomstate_room::{Membership, StateId};
@@ -114,7 +115,7 @@ async fn summary_for(
     let (room, name) = (matrix.room(room_id)?, asker.name.clone());
     let look = move |room: &mut LiveRoom| audience(room, &name);
     if let Audience::MembersOf(rooms) = room.run_as(asker.clone(), Priority::Bulk, look).await?
-        && !is_in_any(matrix, asker, rooms).await
+        && !is_in_any(matrix, asker, rooms).await?
     {
         return Ok(None);
     }
@@ -122,20 +123,37 @@ async fn summary_for(
     room.run_as(asker.clone(), Priority::Bulk, summarise).await.map(Some)
 }
 
-async fn is_in_any(matrix: &Matrix, asker: &Sender, rooms: Vec<RoomId>) -> bool {
+/// It fails if the asker is in none of those that could be read, and one could not.
+async fn is_in_any(matrix: &Matrix, asker: &Sender, rooms: Vec<RoomId>) -> Result<bool, JobError> {
+    let mut answer = Ok(false);
     for room in rooms.iter().filter_map(|id| matrix.room(id).ok()) {
         let name = asker.name.clone();
-        let is_in = move |room: &mut LiveRoom| room.present().is_in_room(&name);
-        if room.run_as(asker.clone(), Priority::Bulk, is_in).await.unwrap_or(false) {
-            return true;
+        let is_in = move |room: &mut LiveRoom| {
+            require_present(room)?;
+            Ok(room.present().check_not_shut_out(&name).is_ok()
+                && room.present().is_in_room(&name)?)
+        };
+        match room.run_as(asker.clone(), Priority::Bulk, is_in).await {
+            Ok(true) => return Ok(true),
+            Err(error) if error.retry_after().is_some() => answer = Err(error),
+            _ => {}
         }
     }
-    false
+    answer
+}
+
+/// A room that has gone on without this server counts as one that it does not hold.
+fn require_present(room: &mut LiveRoom) -> Result<(), JobError> {
+    room.require_serving()?;
+    match remaining_without_us(room)?.is_empty() {
+        true => Ok(()),
+        false => Err(JobError::not_found("no such room")),
+    }
 }
 
 fn audience(room: &mut LiveRoom, server: &str) -> Result<Audience, JobError> {
-    room.require_serving()?;
-    if room.present().check_acl(server).is_err() {
+    require_present(room)?;
+    if room.present().check_not_shut_out(server).is_err() {
         return Ok(Audience::MembersOf(Vec::new()));
     }
     let state = room.present().state()?;

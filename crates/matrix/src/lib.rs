@@ -10,6 +10,7 @@ mod backfill;
 mod devices;
 mod event_finder;
 mod followers;
+mod former_followers;
 mod gaps;
 mod greetings;
 mod handshake;
@@ -104,6 +105,7 @@ pub struct Matrix {
     large_replies: reply::LargeReplies,
     outbox: Arc<outbox::Outbox>,
     invites: Arc<invites::Invites>,
+    absent_rooms: Arc<unreadable_rooms::AbsentRooms>,
     event_finder: Arc<event_finder::EventFinder>,
 }
 
@@ -128,6 +130,7 @@ impl Matrix {
             large_replies: reply::LargeReplies::default(),
             outbox: Arc::default(),
             invites: Arc::new(invites::Invites::load(parts.rooms.context())?),
+            absent_rooms: Arc::default(),
             event_finder: Arc::default(),
             parts: Arc::new(parts),
         })
@@ -137,6 +140,9 @@ impl Matrix {
     pub fn start(&self) {
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms
+            .for_each_room(move |room| former_followers::keep_recalling(matrix.clone(), room));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| newcomers::keep_meeting(matrix.clone(), room));
         let matrix = self.clone();

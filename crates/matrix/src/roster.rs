@@ -12,6 +12,8 @@ use sha2::{Digest, Sha256};
 const TABLE: &str = "followers";
 const TAKEN_TABLE: &str = "taken";
 const MAX_TAKEN: usize = 4096;
+const FORMER_TABLE: &str = "former followers";
+const MAX_FORMER: usize = 256;
 
 /// Which events a follower gets from us.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -43,6 +45,8 @@ impl Follower {
 #[derive(Default)]
 pub(super) struct Roster {
     pub followers: BTreeMap<ServerName, Follower>,
+    /// The newest of those that are out of the room, each with the last event that was dealt with.
+    pub former: BTreeMap<ServerName, EventId>,
     /// By position, the newest events that other servers have handed to us.
     pub taken: BTreeMap<Position, EventId>,
     /// Servers that were taken for followers, and have turned out to run roomstate.
@@ -73,6 +77,10 @@ fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
             roster.followers.insert(String::from_utf8_lossy(name).as_ref().into(), follower);
             roster.digest ^= digest_of(name);
         }
+    })?;
+    room.log_mut().each(FORMER_TABLE, |name, id| {
+        let name = ServerName::from(&*String::from_utf8_lossy(name));
+        roster.former.extend(id.try_into().map(|id| (name, EventId::from_bytes(id))));
     })?;
     room.log_mut()
         .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
@@ -117,11 +125,29 @@ pub(super) fn drop_follower(
     mistaken: bool,
 ) -> Result<(), JobError> {
     let roster = roster(room)?;
-    if roster.followers.remove(name).is_some() {
-        roster.digest ^= digest_of(name.as_bytes());
-    }
     roster.mistaken.extend(mistaken.then(|| name.into()));
+    if let Some(follower) = roster.followers.remove(name) {
+        roster.digest ^= digest_of(name.as_bytes());
+        set_former(room, name, (!mistaken).then_some(follower.after))?;
+    }
     Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
+}
+
+fn set_former(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    after: Option<EventId>,
+) -> Result<(), JobError> {
+    let Some(after) = after else {
+        roster(room)?.former.remove(name);
+        return Ok(room.log_mut().delete(FORMER_TABLE, name.as_bytes())?);
+    };
+    room.log_mut().put(FORMER_TABLE, name.as_bytes(), after.as_bytes())?;
+    let former = &mut roster(room)?.former;
+    former.insert(name.clone(), after);
+    let crowd = if former.len() > MAX_FORMER { former.clone() } else { BTreeMap::new() };
+    let oldest = crowd.into_iter().min_by_key(|it| room.position(&it.1));
+    oldest.map_or(Ok(()), |(name, _)| set_former(room, &name, None))
 }
 
 fn digest_of(name: &[u8]) -> u32 {

@@ -8,8 +8,8 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::intake::Provenance;
-use roomstate_node::rooms::{Sign, note_sign};
-use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, errors};
+use roomstate_node::rooms::{DELETED, Sign, note_sign};
+use roomstate_node::{LiveRoom, Priority, RoomHandle, Source};
 use roomstate_room::Inserted;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -36,7 +36,7 @@ pub(super) async fn receive(
     matrix.outbox.heard_from(&request.origin);
     super::invites::note_withdrawals(&matrix, &request.origin, &pdus).await?;
     let mut results = Results::new();
-    let ByRoom { held, unreadable } = by_room(&matrix, &pdus)?;
+    let ByRoom { held, unreadable } = by_room(&matrix, &pdus);
     for (room, events) in held.into_values() {
         results.extend(take_in(&matrix, &room, &request, events).await?);
     }
@@ -61,7 +61,7 @@ struct ByRoom {
 }
 
 /// An event that is malformed, or of a room that is not held, has no ID to report it under.
-fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
+fn by_room(matrix: &Matrix, pdus: &[Raw]) -> ByRoom {
     #[derive(Deserialize)]
     struct Addressed {
         room_id: RoomId,
@@ -71,22 +71,19 @@ fn by_room(matrix: &Matrix, pdus: &[Raw]) -> Result<ByRoom, MatrixError> {
     for json in pdus.iter().map(|it| it.get()) {
         let Ok(Addressed { room_id }) = roomstate_event::json::from_str(json) else { continue };
         let room = match matrix.room(&room_id) {
-            Err(_) if matrix.joins.is_beginning(&room_id) => {
-                return Err(errors::unavailable("this server is joining that room"));
-            }
-            Err(error) if error.retry_after().is_none() => continue,
-            // No retry mends that, and each would hold up the sender's other rooms.
-            Err(_) if matrix.rooms.context().losses.unreadable(&room_id).is_some() => {
-                rooms.unreadable.entry(room_id).or_default().push(json.into());
+            Ok(room) => room,
+            Err(error) => {
+                if error.retry_after().is_some() || matrix.joins.is_beginning(&room_id) {
+                    rooms.unreadable.entry(room_id).or_default().push(json.into());
+                }
                 continue;
             }
-            other => other?,
         };
         if let Ok(event) = Pdu::parse(json.as_bytes(), room.version()) {
             rooms.held.entry(room_id).or_insert((room, Vec::new())).1.push(event);
         }
     }
-    Ok(rooms)
+    rooms
 }
 
 async fn take_in(
@@ -151,7 +148,12 @@ async fn take_in(
     if !put_off.is_empty() {
         refetch::later(matrix, room, request.sender(), put_off).await?;
     }
-    matrix.replicas.save_copies_from(Provenance::Remote, &to_copy).await?;
+    // A room is deleted on one replica after the other, and no retry mends what lies between.
+    if let Err(error) = matrix.replicas.save_copies_from(Provenance::Remote, &to_copy).await
+        && (*is_roomstate || !error.to_string().contains(DELETED))
+    {
+        return Err(error.into());
+    }
     Ok(results)
 }
 

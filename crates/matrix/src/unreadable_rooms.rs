@@ -1,8 +1,11 @@
-//! Events that are pushed for a room which this release cannot read.
+//! Events that are pushed for a room which this release cannot read, or which may yet be held here.
 //!
 //! Asking for a retry would hold up the sender's other rooms, and what is answered is never sent
 //! again. So their IDs are [saved](unread_events), and they are [fetched](refetch) once the room opens.
 
+use std::collections::{HashMap, HashSet};
+
+use parking_lot::Mutex;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_node::rooms::unread_events;
@@ -24,17 +27,38 @@ pub(super) async fn note(
 ) -> Result<(), MatrixError> {
     // Strangers can use up the space, and a retry must not hold up a room that we can read.
     let limit = (!matrix.outbox.sends_any_room_to(sender)).then_some(MAX_BYTES);
-    let (context, room_id, sender) =
-        (matrix.rooms.context().clone(), room_id.clone(), sender.clone());
+    let context = matrix.rooms.context().clone();
+    if context.losses.unreadable(room_id).is_none()
+        && (limit.is_some() || !matrix.absent_rooms.admit(sender, room_id))
+    {
+        return Err(errors::unavailable("this server may have lost that room, or is joining it"));
+    }
+    let (id, sender) = (room_id.clone(), sender.clone());
     errors::blocking(move || {
-        unread_events::note(&context.records, &room_id, &sender, &events, limit)?;
-        // If the room has opened meanwhile, it may have looked for its notes already.
-        match context.losses.unreadable(&room_id) {
-            Some(_) => Ok(()),
-            None => Err(errors::unavailable("that room is being opened")),
-        }
+        Ok(unread_events::note(&context.records, &id, &sender, &events, limit)?)
     })
-    .await
+    .await?;
+    // If the room has opened meanwhile, it may have looked for its notes already.
+    match matrix.room(room_id) {
+        Ok(_) => Err(errors::unavailable("that room is being opened")),
+        Err(_) => Ok(()),
+    }
+}
+
+/// By follower, the rooms that it has sent events for since the start, and that were not held.
+#[derive(Default)]
+pub(super) struct AbsentRooms(Mutex<HashMap<ServerName, HashSet<RoomId>>>);
+
+impl AbsentRooms {
+    /// Anybody can make up rooms.
+    const MAX_PER_SENDER: usize = 256;
+
+    fn admit(&self, sender: &ServerName, room_id: &RoomId) -> bool {
+        let mut all = self.0.lock();
+        let rooms = all.entry(sender.clone()).or_default();
+        rooms.contains(room_id)
+            || rooms.len() < Self::MAX_PER_SENDER && rooms.insert(room_id.clone())
+    }
 }
 
 /// Moves the notes for a room that has just been opened into its own file.

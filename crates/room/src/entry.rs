@@ -68,7 +68,12 @@ pub struct Judgement {
     pub redaction: Event,
     pub target: EventId,
     pub reach: Reach,
+    /// Whether it was made in a room with assumptions, by a present that may be somebody's word.
+    pub is_provisional: bool,
 }
+
+/// The bit beside a judgement's reach which says that.
+const PROVISIONAL: u8 = 0x80;
 
 pub fn write_header(out: &mut Vec<u8>, create: &Pdu) {
     out.clear();
@@ -182,35 +187,39 @@ pub fn read_step(input: &mut Reader, earlier: usize) -> Result<(Edges, Saved), D
     Ok((edges, Saved { verdict, base, changes, replaced: event(input)?, invite_signer }))
 }
 
-pub fn write_judgement(out: &mut Vec<u8>, Judgement { redaction, target, reach }: &Judgement) {
+pub fn write_judgement(out: &mut Vec<u8>, judgement: &Judgement) {
+    let Judgement { redaction, target, reach, is_provisional } = judgement;
     out.clear();
     out.push(JUDGEMENT);
     out.put_varint(redaction.index() as u64);
     out.extend(target.as_bytes());
-    out.push(*reach as u8);
+    out.push(*reach as u8 | if *is_provisional { PROVISIONAL } else { 0 });
 }
 
 pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, DecodeError> {
     let mut input = open(record, JUDGEMENT)?;
     let redaction = read_event(&mut input, history)?;
     let target = EventId::from_bytes(input.array()?);
-    Ok(Judgement { redaction, target, reach: reach_of(input.byte()?)? })
+    let (reach, is_provisional) = reach_of(input.byte()?)?;
+    Ok(Judgement { redaction, target, reach, is_provisional })
 }
 
-/// The position that a judgement's redaction had in its log, its target and its reach.
-pub fn read_reach(record: &[u8]) -> Result<(usize, EventId, Reach), DecodeError> {
+/// The position that a judgement's redaction had in its log, its target, its reach, and whether
+/// that is provisional.
+pub fn read_reach(record: &[u8]) -> Result<(usize, EventId, (Reach, bool)), DecodeError> {
     let mut input = open(record, JUDGEMENT)?;
     let (position, target) = (input.varint()?, EventId::from_bytes(input.array()?));
     Ok((position as usize, target, reach_of(input.byte()?)?))
 }
 
-fn reach_of(byte: u8) -> Result<Reach, DecodeError> {
-    match byte {
-        0 => Ok(Reach::Nobody),
-        1 => Ok(Reach::OwnServer),
-        2 => Ok(Reach::Anybody),
-        _ => Err(DecodeError("unknown reach")),
-    }
+fn reach_of(byte: u8) -> Result<(Reach, bool), DecodeError> {
+    let reach = match byte & !PROVISIONAL {
+        0 => Reach::Nobody,
+        1 => Reach::OwnServer,
+        2 => Reach::Anybody,
+        _ => return Err(DecodeError("unknown reach")),
+    };
+    Ok((reach, byte & PROVISIONAL != 0))
 }
 
 /// An event by its position.

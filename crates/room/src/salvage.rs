@@ -113,10 +113,14 @@ impl Salvage {
     pub fn rescue<L: Log>(&self, room: &mut Room<L>, record: &[u8]) -> Result<(), RoomError> {
         // The room's owner decides when it is the turn of an event that was waiting.
         room.postpone_woken(true);
-        if let Ok((position, target, reach)) = entry::read_reach(record) {
+        if let Ok((position, target, (reach, is_provisional))) = entry::read_reach(record) {
             // A redaction that has to wait is judged anew.
             let redaction = self.id_at(position).and_then(|id| room.position(&id));
-            return redaction.map_or(Ok(()), |it| room.judge_naming(it, target, reach));
+            return match redaction {
+                Some(it) if !is_provisional => room.judge_for_good(it, target, reach),
+                Some(it) if room.has_assumed_events() => room.judge_naming(it, target, reach),
+                _ => Ok(()),
+            };
         }
         let inserted = match entry::read_resolved_after(record, ANY_POSITION) {
             Ok((Entry { on_trust: Some(it), .. }, _)) if !it.is_verified => None,

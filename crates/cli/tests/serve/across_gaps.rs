@@ -332,6 +332,48 @@ fn our_undelivered_message_between_two_gaps_is_sent_after_a_withdrawal() {
 }
 
 #[test]
+fn a_message_between_two_gaps_is_shown_again_whichever_assumption_is_withdrawn() {
+    for withdrawn in 0..2 {
+        let (node, source) = node_and_source(true);
+        let is_assumed = |event: &Pdu| node.state_at(event).json["status"] == "assumed";
+        let cross_and_speak = |()| {
+            source.make(Flaw::Purged);
+            [(); 2].map(|()| {
+                let said = source.say_to(&node);
+                eventually(|| is_assumed(&said));
+                said
+            })
+        };
+        let stretches = [(); 2].map(cross_and_speak);
+        let path = format!("assumptions/state/{}", stretches[withdrawn][0].id());
+        let path = room_path(&source.room_id, &path);
+        assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
+        eventually(|| stretches.iter().flatten().all(is_assumed));
+        source.assert_followed_by(&node, "a withdrawal");
+    }
+}
+
+#[test]
+fn a_redaction_that_is_skipped_between_two_gaps_hides_its_target() {
+    let (mut node, source) = node_and_source(true);
+    let said = source.say_to(&node);
+    eventually(|| node.state_at(&said).status == 200);
+    source.make(Flaw::Purged);
+    let content = json!({"redacts": said.id()});
+    let redaction = source.holder().line.add(source.key(), "m.room.redaction", None, content);
+    source.make(Flaw::Purged);
+    let last = source.say();
+    leave_waiting(&source.server, &node, &[redaction, last]);
+    let path = room_path(&source.room_id, &format!("events/{}", said.id()));
+    eventually(|| node.get(&path).json["content"] == json!({}));
+    node.kill();
+    source.holder().refused = "make_leave";
+    node.start();
+    eventually(|| node.get(&path).status == 200);
+    assert_eq!(node.get(&path).json["content"], json!({}));
+}
+
+#[test]
 fn our_join_rule_that_the_source_never_got_is_merged_with_its_own() {
     let (node, source) = node_and_source(true);
     source.follow(&node);

@@ -9,7 +9,7 @@ use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
 use super::own_events::{known_extremities, stranded, unknown_settings};
-use super::state::{fetch_one, fetch_state};
+use super::state::{fetch_one, fetch_state, is_passing};
 use crate::outbox::queue::first_unconfirmed;
 use crate::{Matrix, RemoteHistory};
 
@@ -37,6 +37,7 @@ pub(super) async fn cross(
     for event in stranded(source, tips.to_vec(), known).await? {
         earlier.extend(states_below(source, event, &mut copies).await?);
     }
+    let former = states_at_withdrawn_crossings(source, states[0].0, &mut copies).await?;
     let (name, tips) = (source.holder.clone(), tips.to_vec());
     let assume = move |room: &mut LiveRoom| {
         // A template with ten parents may leave out an extremity that is one of ours.
@@ -45,9 +46,22 @@ pub(super) async fn cross(
             false => Vec::new(),
         };
         stand_ins.retain(|id| !tips.contains(id));
-        let assumption_of = |(at, state)| {
-            let origin = Origin { source: Source::Named(name.clone()), made_at_ms: now_ms() };
-            Assumption { at, state, stand_ins: stand_ins.clone(), origin }
+        let origin = Origin { source: Source::Named(name.clone()), made_at_ms: now_ms() };
+        for (at, state) in former {
+            let (end, origin) = (room.end(), origin.clone());
+            room.assume_state(
+                &Assumption { at, state, stand_ins: stand_ins.clone(), origin },
+                &copies,
+            )?;
+            let mut reached = known_extremities(room, &name, room.end(), &unknown)?;
+            reached.retain(|id| room.position(id) >= Some(end) && !tips.contains(id));
+            stand_ins.splice(..0, reached);
+        }
+        let assumption_of = |(at, state)| Assumption {
+            at,
+            state,
+            stand_ins: stand_ins.clone(),
+            origin: origin.clone(),
         };
         for assumption in earlier.into_iter().map(assumption_of) {
             room.assume_state(&assumption, &copies)?;
@@ -97,6 +111,32 @@ pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Res
         left if left.is_empty() => Ok(()),
         left => matrix.author.merge(room, left).await,
     }
+}
+
+/// The states that the source still has where the room had crossed gaps before a withdrawal, below `cut`.
+/// Without them the events between two gaps would be skipped, although they have been shown.
+async fn states_at_withdrawn_crossings(
+    source: RemoteHistory<'_>,
+    cut: EventId,
+    copies: &mut Unchecked,
+) -> Result<States, ClientError> {
+    let look = move |room: &mut LiveRoom| {
+        let (above, mut below) = (room.event(&cut)?.map_or(u64::MAX, |it| it.depth()), Vec::new());
+        for id in room.present().withdrawn_crossings() {
+            let is_due = room.held(&id)?.depth() < above && !room.skipped().contains(&id);
+            below.extend(is_due.then_some(id));
+        }
+        Ok(below)
+    };
+    let mut states = States::new();
+    for at in source.room.run(Priority::Bulk, look).await? {
+        match fetch_state(source, at, copies).await {
+            Ok(state) => states.push((at, state)),
+            Err(error) if is_passing(&error) => return Err(error),
+            Err(_) => {}
+        }
+    }
+    Ok(states)
 }
 
 /// The states that give one of our own waiting events a state, as far as the source has them.

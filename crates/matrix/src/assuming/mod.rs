@@ -22,8 +22,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::crossing::{cross, merge_undelivered};
 pub use self::own_events::stranded_beside;
+use self::state::is_passing;
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
+use super::outbox::queue::first_unconfirmed;
 use super::{Matrix, RemoteHistory};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -123,6 +125,11 @@ impl Round<'_> {
         let mut grace = *TIMERS.matrix.gap_rounds.start();
         let began = Instant::now();
         while let Some(settled) = self.pull_towards(tips.clone(), began).await? {
+            // What it shows only from now on need not lie behind the extremities that it names next.
+            let source = self.history.holder.clone();
+            let look = move |room: &mut LiveRoom| first_unconfirmed(room, &source);
+            let unconfirmed = self.history.room.run(Priority::Bulk, look).await?;
+            let settled = unconfirmed.unwrap_or(settled).min(settled);
             // The source has moved on during the wait.
             let earlier = tips;
             (asked_at, (tips, are_all)) = (now().time, self.extremities().await?);
@@ -191,10 +198,7 @@ impl Round<'_> {
         let asked = &before.missing[..before.missing.len().min(RemoteHistory::MAX_ASKED)];
         let RemoteHistory { matrix, holder, .. } = self.history;
         let events = match self.history.backfill(asked).await {
-            Err(ClientError::Refused(it)) if !matches!(it.status.as_u16(), 429 | 502..) => {
-                Vec::new()
-            }
-            Err(ClientError::BadResponse(_)) => Vec::new(),
+            Err(error) if !is_passing(&error) => Vec::new(),
             page => ancestry(asked, page?),
         };
         let source = Source::Fetched(holder.as_str().into());

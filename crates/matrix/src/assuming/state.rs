@@ -62,6 +62,15 @@ pub(super) async fn fetch_one(source: RemoteHistory<'_>, id: EventId) -> Option<
     source.event(id).await.ok()?.into_iter().find(|it| it.id() == id)
 }
 
+/// Whether an error says nothing of what the source has.
+pub(super) fn is_passing(error: &ClientError) -> bool {
+    match error {
+        ClientError::Refused(it) => matches!(it.status.as_u16(), 429 | 502..),
+        ClientError::BadResponse(_) => false,
+        _ => true,
+    }
+}
+
 /// Those of the events that neither the room nor `copies` has, in order.
 async fn lacking(
     source: RemoteHistory<'_>,

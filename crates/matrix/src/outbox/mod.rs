@@ -92,6 +92,13 @@ impl Outbox {
         self.rooms.lock().get(room.room_id()).is_some_and(|it| it.has(name))
     }
 
+    pub fn has_senders(&self, room: &RoomHandle) -> bool {
+        self.rooms
+            .lock()
+            .get(room.room_id())
+            .is_some_and(|it| it.names.keys().any(|name| it.has(name)))
+    }
+
     pub fn sends_any_room_to(&self, name: &ServerName) -> bool {
         self.rooms.lock().values().any(|it| it.has(name))
     }

@@ -79,11 +79,8 @@ fn redaction_of(records: &mut Database, event: &Pdu) -> io::Result<Option<EventI
     Ok(None)
 }
 
-/// Has the room obey them too. That has got its events in another order, and may have ignored some.
+/// Has the room obey them too. That has got its events in another order, and may have ignored some, or lack them.
 pub(crate) fn hand_to(room: &mut LiveRoom) -> Result<(), JobError> {
-    if room.ignored_redactions(&mut 0).is_empty() {
-        return Ok(());
-    }
     let rows = room.context.records.transact(|records| rows(records, room.room_id()));
     for (key, redaction) in rows.map_err(JobError::unavailable)? {
         let Some((target, origin)) = key[TAG_BYTES..].split_first_chunk() else { continue };
@@ -93,7 +90,12 @@ pub(crate) fn hand_to(room: &mut LiveRoom) -> Result<(), JobError> {
             && !room.is_within_reach(&target, &origin)
         {
             let reach = if origin == ANY_ORIGIN { Reach::Anybody } else { Reach::OwnServer };
-            room.judge_naming(position, target, reach)?;
+            room.judge_for_good(position, target, reach)?;
+        } else if !room.is_within_reach(&target, &origin)
+            && (origin == ANY_ORIGIN
+                || room.event(&target)?.is_some_and(|it| it.origin() == origin))
+        {
+            room.obey_unplaced(target, false)?;
         }
     }
     Ok(())

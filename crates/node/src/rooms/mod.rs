@@ -104,6 +104,9 @@ pub use self::standing::{Standing, Summary};
 pub use self::warming::{hashing_threads, keep_warming_up};
 use crate::JobError;
 
+/// Why the events of a deleted room are refused. Replicas tell that case by these words.
+pub const DELETED: &str = "this server's operator has deleted that room";
+
 /// The rooms that a server holds. Cheap to clone.
 #[derive(Clone)]
 pub struct Rooms {
@@ -277,7 +280,7 @@ impl Rooms {
     /// Refuses a room that the operator has deleted.
     pub fn require_not_deleted(&self, room_id: &RoomId) -> Result<(), JobError> {
         match self.context.room_files.is_deleted(room_id) {
-            true => Err(JobError::forbidden("this server's operator has deleted that room")),
+            true => Err(JobError::forbidden(DELETED)),
             false => Ok(()),
         }
     }

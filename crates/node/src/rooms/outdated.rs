@@ -94,10 +94,8 @@ pub async fn until_current(room: &RoomHandle) {
         return;
     }
     let may_change = move |room: &mut LiveRoom| {
-        let is_new = |(server, lead): &(ServerName, Lead)| {
-            room.choice_of(server).is_chosen() && now().since(lead.since) < patience
-        };
-        Ok(is_asking(room) || leads(room).iter().any(is_new))
+        let new = chosen_with(room, |_, lead| Ok(now().since(lead.since) < patience))?;
+        Ok(is_asking(room) || new.is_some())
     };
     while began.elapsed() < patience && room.run(Priority::Live, may_change).await.unwrap_or(false)
     {
@@ -110,7 +108,7 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     let (time, all) = (now().time, leads(room));
     let earlier = all.iter().find(|it| it.0 == *server).map(|it| &it.1);
     let has_place = earlier.is_some()
-        || room.choice_of(server).is_chosen()
+        || is_chosen(room, server)
         || all.len() < MAX_LEADS && is_in_room(room, server)?;
     let new = Lead {
         ids: Vec::new(),
@@ -165,7 +163,8 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
             chosen_with(room, |_, lead| Ok(is_ahead(lead, now().time)))?.map(|server| {
                 format!(
                     "{server} has events in that room that cannot be resolved here, and a new event \
-                     could undo them. If that lasts, name it in `assume.from`. A leave can go `via` it"
+                     could undo them. If that lasts, name it in `assume.from`, or run \
+                     `roomstate accept-loss` if it is gone. A leave can go `via` it"
                 )
             })
         }
@@ -217,7 +216,7 @@ fn chosen_with(
     such: impl Fn(&mut LiveRoom, &Lead) -> Result<bool, JobError>,
 ) -> Result<Option<ServerName>, JobError> {
     for (server, lead) in leads(room) {
-        if room.choice_of(&server).is_chosen()
+        if is_chosen(room, &server)
             && such(room, &lead)?
             && (room.context.is_replica(&server) || is_in_room(room, &server)?)
         {
@@ -225,6 +224,13 @@ fn chosen_with(
         }
     }
     Ok(None)
+}
+
+/// A source counts too, unless the operator has withdrawn its word.
+fn is_chosen(room: &mut LiveRoom, server: &ServerName) -> bool {
+    room.choice_of(server).is_chosen()
+        || room.context.settings.assume.from.contains(server)
+            && room.present().withdrawn_heads().is_empty()
 }
 
 fn may_be_out(room: &mut LiveRoom, user: &str) -> Result<bool, JobError> {

@@ -20,6 +20,8 @@ use crate::JobError;
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
+/// By redaction, how far it had reached before a withdrawal.
+const LIMITS_TABLE: &str = "limits of redactions";
 /// How many redactions one pass through the log orders.
 const ORDERED_AT_ONCE: usize = u64::BITS as usize;
 
@@ -98,9 +100,13 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
                 Reach::Nobody
             } else {
                 reach_of(room, position, (state, &restrictions), &order)?
+                    .min(earlier_limit(room, &redaction.id())?)
             };
             keep_old_transaction(room, &redaction)?;
-            room.judge(position, reach)?;
+            match redaction.redacts().filter(|_| is_ours) {
+                Some(target) => room.judge_for_good(position, target, reach)?,
+                None => room.judge(position, reach)?,
+            }
             // Whether our users may take back their own words depends on no assumption.
             if is_ours
                 && let Some(target) = redaction.redacts().filter(|_| room.is_assumed_at(position))
@@ -120,6 +126,24 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
         room.log_mut().request_scrub();
     }
     Ok(())
+}
+
+/// Notes the ignored redactions by their IDs, before a withdrawal has them judged again. The ban that had
+/// limited one may then resolve after it, or never.
+pub(super) fn keep_limits(room: &mut Room<Database>) -> Result<(), JobError> {
+    for position in room.ignored_redactions(&mut 0) {
+        if let (Some(reach), Some(_)) = (room.reach_at(position)?, room.target_at(position)?) {
+            let id = room.id_at(position);
+            room.log_mut().put(LIMITS_TABLE, id.as_bytes(), &[reach as u8])?;
+        }
+    }
+    Ok(())
+}
+
+fn earlier_limit(room: &mut LiveRoom, redaction: &EventId) -> Result<Reach, JobError> {
+    let row = room.log_mut().get(LIMITS_TABLE, redaction.as_bytes())?.unwrap_or_default();
+    let limit = [Reach::Nobody, Reach::OwnServer].into_iter().find(|it| row == [*it as u8]);
+    Ok(limit.unwrap_or(Reach::Anybody))
 }
 
 /// Keeps the transaction's hash of a redaction's target, if an earlier version has put that where it
@@ -153,7 +177,29 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
 
 /// How far a redaction would reach if its sender wrote it again now, but no further than it could then.
 pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach, JobError> {
-    let (redaction, create) = (room.event_at(position)?, room.event_at(Position::FIRST)?);
+    let redaction = room.event_at(position)?;
+    Ok(present_reach(room, &redaction)?.min(cited_reach(room, position, redaction.sender())?))
+}
+
+/// Hides the targets of redactions that an assumption leaves behind, if their senders could redact them now.
+pub(super) fn obey_skipped(room: &mut LiveRoom, ids: &[EventId]) -> Result<(), JobError> {
+    for id in ids {
+        let event = room.held(id)?;
+        let target = event.redacts().map(|id| room.event(&id)).transpose()?.flatten();
+        let Some(target) = target.filter(|it| !room.is_within_reach(&it.id(), it.origin())) else {
+            continue;
+        };
+        let needed =
+            if target.origin() == event.origin() { Reach::OwnServer } else { Reach::Anybody };
+        if present_reach(room, &event)?.min(earlier_limit(room, id)?) >= needed {
+            room.obey_unplaced(target.id(), true)?;
+        }
+    }
+    Ok(())
+}
+
+fn present_reach(room: &mut LiveRoom, redaction: &Pdu) -> Result<Reach, JobError> {
+    let create = room.event_at(Position::FIRST)?;
     let mut present = room.present();
     if !present.is_joined(redaction.sender())? || present.check_acl(redaction.origin()).is_err() {
         return Ok(Reach::Nobody);
@@ -162,7 +208,9 @@ pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach
     let now = levels
         .iter()
         .map(|it| Levels { levels: Some(it), create: &create }.reach(redaction.sender()));
-    Ok(now.fold(cited_reach(room, position, redaction.sender())?, Reach::min))
+    Ok(now
+        .min()
+        .unwrap_or_else(|| Levels { levels: None, create: &create }.reach(redaction.sender())))
 }
 
 /// How far some redactions reach under a state, whatever the order in which their room's events came.

@@ -1,4 +1,5 @@
-//! Redactions that the history visibility hides from us, before room version 11.
+//! Redactions that the history visibility hides from us, or that were redacted before they reached
+//! us, before room version 11.
 //!
 //! Their redacted copies name no target, and one hash covers the target and the reason. So we ask
 //! the sender's server, and believe it only as far as that sender could redact now anyway.
@@ -10,7 +11,7 @@ use futures::{StreamExt, stream};
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::ClientError;
 use roomstate_protocol::Backoff;
-use roomstate_room::Reach;
+use roomstate_room::{Position, Reach};
 use tokio::time::sleep;
 
 use super::client::Remote;
@@ -26,7 +27,7 @@ const ASKED_AT_ONCE: usize = 8;
 #[derive(Default)]
 struct Unnamed {
     searched: usize,
-    /// Those of which it is not known yet whether they are hidden from us.
+    /// Those of which it is not known yet whether they are worth a question.
     unsorted: VecDeque<EventId>,
     by_origin: BTreeMap<ServerName, BTreeSet<EventId>>,
 }
@@ -104,6 +105,14 @@ fn adopt(
     Ok(())
 }
 
+fn were_in_room_at(room: &mut LiveRoom, position: Position) -> Result<bool, JobError> {
+    if room.is_outlier_at(position) {
+        return Ok(false);
+    }
+    let (context, state) = (room.context.clone(), room.state_before(&room.id_at(position))?);
+    Ok(room.has_joined_member(state, &context.settings.name))
+}
+
 impl Unnamed {
     /// Sorts some more of them. Once that is all, it returns the servers that are to be asked.
     fn sort(&mut self, room: &mut LiveRoom) -> Result<Option<BTreeSet<ServerName>>, JobError> {
@@ -115,7 +124,7 @@ impl Unnamed {
                 return Ok(Some(self.by_origin.keys().cloned().collect()));
             };
             if let Some(position) = room.position(&id)
-                && room.present().is_hidden_from_us(position)?
+                && (room.present().is_hidden_from_us(position)? || were_in_room_at(room, position)?)
             {
                 let origin = server_of(room.sender_at(position)).unwrap_or_default();
                 self.by_origin.entry(origin.into()).or_default().insert(id);

@@ -35,6 +35,11 @@ pub(super) enum Judged {
     Reach(usize),
     /// Its copy no longer names the target.
     WithTarget(usize, EventId),
+    /// It rests on an assumption, and so must erase nothing.
+    Provisional {
+        reach: usize,
+        target: EventId,
+    },
 }
 
 /// The redactions that we ignore, by the replicas that have yet to say how they have judged them.
@@ -111,6 +116,10 @@ fn adopt(
         let (theirs, target) = match theirs {
             Judged::Reach(reach) => (reach, None),
             Judged::WithTarget(reach, target) => (reach, Some(target)),
+            Judged::Provisional { reach, target } if room.has_assumed_events() => {
+                (reach, Some(target))
+            }
+            Judged::Provisional { .. } => continue,
         };
         let theirs = REACHES.get(theirs).copied().unwrap_or(Reach::Nobody);
         if room.reach_at(redaction)?.is_some_and(|ours| ours < theirs)
@@ -158,8 +167,10 @@ fn own_target(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobEr
 fn judged(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobError> {
     let Some(position) = room.position(id) else { return Ok(None) };
     let reach = room.reach_at(position)?;
+    let is_provisional = reach.is_some_and(|it| room.is_provisional_at(position, it));
     let Some(reach) = REACHES.iter().position(|it| Some(*it) == reach) else { return Ok(None) };
     Ok(Some(match (room.event_at(position)?.is_whole(), room.target_at(position)?) {
+        (_, Some(target)) if is_provisional => Judged::Provisional { reach, target },
         (false, Some(target)) => Judged::WithTarget(reach, target),
         _ => Judged::Reach(reach),
     }))

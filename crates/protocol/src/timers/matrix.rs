@@ -23,7 +23,9 @@ timers! {
     greeting: Duration = secs(10),
     /// A greeting keeps its place for this long at least, which spreads those of a large room.
     greeting_pace: Duration = millis(500),
-    /// One that has failed is repeated after these pauses, which grow gently.
+    /// Each follower is greeted this often at most.
+    greeting_round: Duration = secs(90),
+    /// A greeting that has failed is repeated after these pauses, which grow gently.
     greeting_retry: RangeInclusive<Duration> = secs(1)..=secs(600),
     /// A kick or a ban is offered to its user's server for this long, if that server is not in the room
     /// and nothing else will tell it.

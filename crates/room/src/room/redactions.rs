@@ -4,10 +4,11 @@
 //! before it, so the room's owner judges each one, once. The room keeps those judgements in its
 //! log, and from then on holds and hands out only the redacted copy of each target.
 //!
-//! An assumption can be withdrawn, so nothing is lost for one. A redaction that rests on an assumption
-//! only *hides* its target: readers get the redacted copy, and the log keeps the whole one.
+//! An assumption can be withdrawn, so nothing is lost for one. A redaction that rests on an assumption,
+//! or was judged by an assumed present, only *hides* its target: readers get the redacted copy, and the
+//! log keeps the whole one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use roomstate_event::{EventId, Pdu, server_of};
@@ -24,6 +25,8 @@ pub(crate) struct Redactions {
     pub unjudged: BTreeSet<Event>,
     /// The obeyed redactions by their target, which need not have arrived.
     obeyed: HashMap<EventId, SmallVec<[(Event, Reach); 1]>>,
+    /// Those of them whose judgement is provisional, with their targets.
+    provisional: BTreeMap<(Event, Reach), BTreeSet<EventId>>,
     /// The redactions that were judged not to reach everybody, with their targets, in that order.
     /// Those that have come without a target are among them.
     pub limited: Vec<(Event, Option<EventId>)>,
@@ -69,12 +72,60 @@ impl<L: Log> Room<L> {
         target: EventId,
         reach: Reach,
     ) -> Result<(), RoomError> {
-        let redaction = position.event();
-        let judgement = Judgement { redaction, target, reach };
+        // To ignore a redaction loses nothing.
+        let is_provisional = self.has_assumed_events() && reach != Reach::Nobody;
+        self.keep_judgement(Judgement {
+            redaction: position.event(),
+            target,
+            reach,
+            is_provisional,
+        })
+    }
+
+    /// The same for a reach that owes nothing to the room's present.
+    pub fn judge_for_good(
+        &mut self,
+        position: Position,
+        target: EventId,
+        reach: Reach,
+    ) -> Result<(), RoomError> {
+        self.keep_judgement(Judgement {
+            redaction: position.event(),
+            target,
+            reach,
+            is_provisional: false,
+        })
+    }
+
+    /// Obeys a redaction that has no position here, and that is known to reach `target`. The create event
+    /// stands in for it.
+    pub fn obey_unplaced(
+        &mut self,
+        target: EventId,
+        is_provisional: bool,
+    ) -> Result<(), RoomError> {
+        let (redaction, reach) = (Position::FIRST.event(), Reach::Anybody);
+        self.keep_judgement(Judgement { redaction, target, reach, is_provisional })
+    }
+
+    /// Whether a redaction reaches so far only on an assumption.
+    pub fn is_provisional_at(&self, position: Position, reach: Reach) -> bool {
+        reach != Reach::Nobody
+            && (self.is_assumed_at(position)
+                || self
+                    .dag
+                    .redactions
+                    .provisional
+                    .get(&(position.event(), reach))
+                    .is_some_and(|it| !it.is_empty()))
+    }
+
+    fn keep_judgement(&mut self, judgement: Judgement) -> Result<(), RoomError> {
+        let Judgement { redaction, target, reach, .. } = judgement;
         entry::write_judgement(&mut self.buffer, &judgement);
         self.log.append(&self.buffer)?;
         self.dag.note_judgement(judgement);
-        if self.is_assumed_at(position) && reach != Reach::Nobody && self.holds(&target) {
+        if self.is_provisional_at(Position::of(redaction), reach) && self.holds(&target) {
             self.dag.redactions.erasures += 1;
             self.dag.forget_copies();
         }
@@ -183,7 +234,7 @@ impl<L: Log> Room<L> {
     /// The position of the first obeyed redaction that has erased this event.
     pub fn redaction_of(&self, event: &Pdu) -> Option<Position> {
         let obeyed = self.dag.redactions.obeyed.get(&event.id()).filter(|_| !is_kept_whole(event));
-        let mut obeyed = obeyed.into_iter().flatten();
+        let mut obeyed = obeyed.into_iter().flatten().filter(|it| it.0 != Position::FIRST.event());
         obeyed.find(|it| self.dag.reaches(it, event.origin())).map(|it| Position::of(it.0))
     }
 
@@ -202,7 +253,11 @@ impl<L: Log> Room<L> {
     /// Whether that holds without any assumption, so that the event's content may be destroyed.
     pub fn is_redacted_for_good(&self, target: &EventId, origin: &str) -> bool {
         let mut redactions = self.dag.redactions.obeyed.get(target).into_iter().flatten();
-        redactions.any(|it| self.dag.reaches(it, origin) && self.dag.history.label(it.0).is_none())
+        let is_final = |it: &(Event, Reach)| {
+            self.dag.history.label(it.0).is_none()
+                && !self.dag.redactions.provisional.get(it).is_some_and(|it| it.contains(target))
+        };
+        redactions.any(|it| self.dag.reaches(it, origin) && is_final(it))
     }
 
     /// Whether any redaction has been obeyed, whether or not its target is here.
@@ -282,7 +337,13 @@ impl Dag {
         self.packed.clear();
     }
 
-    pub fn note_judgement(&mut self, Judgement { redaction, target, reach }: Judgement) {
+    pub fn note_judgement(&mut self, judgement: Judgement) {
+        let Judgement { redaction, target, reach, is_provisional } = judgement;
+        if is_provisional {
+            self.redactions.provisional.entry((redaction, reach)).or_default().insert(target);
+        } else if let Some(targets) = self.redactions.provisional.get_mut(&(redaction, reach)) {
+            targets.remove(&target);
+        }
         self.redactions.unjudged.remove(&redaction);
         self.redactions
             .limited
@@ -291,7 +352,7 @@ impl Dag {
             return;
         }
         self.redactions.obeyed.entry(target).or_default().push((redaction, reach));
-        if !self.history.version().updated_redaction() {
+        if !self.history.version().updated_redaction() && redaction != Position::FIRST.event() {
             self.redactions.targets.insert(redaction, target);
         }
         // No whole copy of the target is wanted any more, unless it is an ACL.

@@ -190,9 +190,14 @@ pub(super) async fn export(
     // Events may have begun or ceased to wait while that job was in the queue.
     let waiting = [(WAITING_HEADER, assumed + waiting.max(unresolved()))];
     partial.require(is_whole)?;
+    let (after, late_before) = after.map(|it| split_token(&it)).unzip();
+    let list_late = move |room: &mut LiveRoom| {
+        room.require_incarnation(incarnation).map(|()| made_whole_since(room, late_before))
+    };
+    let (mut late, late_so_far) = room.run_admitted(Priority::Bulk, list_late).await?;
     // Whoever counts lines has no use for a token, which takes a pass over all IDs.
     let next = match from {
-        0 => Some([(NEXT_HEADER, token_of(&room, incarnation, length).await?)]),
+        0 => Some([(NEXT_HEADER, token_of(&room, incarnation, length).await? + &late_so_far)]),
         _ => None,
     };
     let from = match after {
@@ -204,32 +209,62 @@ pub(super) async fn export(
             return Err(MatrixError::invalid_param(hint));
         }
     };
-    let chunks = futures::stream::try_unfold(from, move |first| {
+    late.retain(|it| *it < from);
+    let positions = late.into_iter().chain(from..length);
+    let chunks = futures::stream::try_unfold(positions, move |mut positions| {
         let room = room.clone();
         async move {
             let job = room.run_admitted(Priority::Bulk, move |room| {
                 room.require_incarnation(incarnation)?;
-                let (mut events, mut bytes, mut next) = (Vec::new(), 0, first);
-                while next < length && bytes < EXPORTED_BYTES_PER_JOB {
+                let (mut events, mut bytes) = (Vec::new(), 0);
+                while bytes < EXPORTED_BYTES_PER_JOB
+                    && let Some(next) = positions.next()
+                {
                     let event = room.event_at(Position::new(next))?;
                     bytes += event.size_bytes();
                     if !room.is_unverified_at(Position::new(next))? {
                         events.push((room.reach_to_export(&event)?, event));
                     }
-                    next += 1;
                 }
-                Ok((events, next))
+                Ok((events, (bytes > 0).then_some(positions)))
             });
             let line = |(reach, event): &(Option<_>, Pdu)| {
                 let json = room.keys().json_with_mark(event);
                 reach.map(|it| mark_reach(&json, it)).unwrap_or(json) + "\n"
             };
-            let (events, next) = job.await?;
+            let (events, rest) = job.await?;
             let chunk = String::from_iter(events.iter().map(line));
-            Ok::<_, JobError>((next > first).then_some((chunk, next)))
+            Ok::<_, JobError>(rest.map(|rest| (chunk, rest)))
         }
     });
     Ok((waiting, next, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
+}
+
+/// A token's part for the room's first events, and that for those whose content came late.
+fn split_token(token: &str) -> (String, String) {
+    let (first, late) = token.split_at(token.find('-').unwrap_or(token.len()));
+    (first.into(), late.into())
+}
+
+/// The positions of the events that have got their content since the export with that second part of a
+/// token, and the part for now. A replica's part may not fit, and then all such events are given.
+fn made_whole_since(room: &LiveRoom, earlier: Option<String>) -> (Vec<usize>, String) {
+    let whole = Vec::from_iter(room.made_whole(0));
+    let part_for = |late: &[Position]| {
+        let ids = Vec::from_iter(late.iter().map(|it| *room.id_at(*it).as_bytes()));
+        format!("-{}.{}", ids.len(), short_hex(Hash::of(&[ids.as_flattened()])))
+    };
+    let earlier = earlier.unwrap_or_default();
+    let count = earlier.split(['-', '.']).nth(1).and_then(|it| it.parse().ok());
+    let fits = |count: &usize| whole.get(..*count).is_some_and(|it| part_for(it) == earlier);
+    let mut new =
+        Vec::from_iter(whole[count.filter(fits).unwrap_or(0)..].iter().map(|it| it.index()));
+    new.sort_unstable();
+    (new, if whole.is_empty() { String::new() } else { part_for(&whole) })
+}
+
+fn short_hex(hash: Hash) -> String {
+    hash.0[..16].iter().map(|it| format!("{it:02x}")).collect()
 }
 
 /// Stands for the room's first so many events: their number, and a hash of their IDs.
@@ -244,7 +279,7 @@ async fn token_of(room: &RoomHandle, incarnation: u64, length: usize) -> Result<
         };
         hash = room.run_admitted(Priority::Bulk, extend).await?;
     }
-    Ok(format!("{length}.{}", String::from_iter(hash.0[..16].iter().map(|it| format!("{it:02x}")))))
+    Ok(format!("{length}.{}", short_hex(hash)))
 }
 
 /// The number of events that an earlier export had, if they are still the room's first.

@@ -72,9 +72,13 @@ fn apply(Kept(kept): &Kept, room: &mut LiveRoom) -> Result<Option<Vec<Listed>>, 
         matches!(origin.source, Source::Operator(_))
             && kept.get(subject).is_none_or(|it| it.1 != *origin)
     };
-    if room.wants_reload() || room.assumptions().iter().any(is_outdated) {
+    if room.wants_reload() {
+        return Ok(None);
+    }
+    if let Some(first) = room.assumptions().iter().find(|it| is_outdated(it)).map(|it| it.0.event())
+    {
         prepare_for_withdrawal(room)?;
-        return room.withdraw_assumptions().map(|()| None);
+        return room.withdraw_assumptions(first).map(|()| None);
     }
     let (mut copies, mut by_depth) = (Unchecked::new(), Vec::new());
     for (subject, (claim, origin)) in kept {
@@ -101,7 +105,7 @@ fn apply(Kept(kept): &Kept, room: &mut LiveRoom) -> Result<Option<Vec<Listed>>, 
             let in_force = listed.iter().filter(|it| it.standing == Standing::InForce);
             let behind =
                 room.waiting_ancestors(&Vec::from_iter(in_force.map(|it| it.subject.event())))?;
-            room.skip(behind);
+            room.leave_behind(behind)?;
             let named =
                 room.assumptions().iter().filter(|it| matches!(it.1.source, Source::Named(_)));
             let in_force =

@@ -114,7 +114,8 @@ pub(crate) async fn withdraw(room: &RoomHandle, subject: Subject) -> Result<(), 
         // An assumed copy may have become an outlier.
         let is_outlier = matches!(subject, Subject::Copy(id) if room.is_outlier(&id));
         match is_outlier || room.assumptions().iter().any(|it| it.0 == subject) {
-            true => prepare_for_withdrawal(room).and_then(|()| room.withdraw_assumptions()),
+            true => prepare_for_withdrawal(room)
+                .and_then(|()| room.withdraw_assumptions(subject.event())),
             false => Ok(()),
         }
     };

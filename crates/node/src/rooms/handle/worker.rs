@@ -14,7 +14,7 @@ use super::committer::{self, Group};
 use super::open_rooms::lacks_descriptors;
 use super::{Job, Loaded, RoomHandle, Shared};
 use crate::pace::Pace;
-use crate::rooms::live::door::withdraw_if_asked;
+use crate::rooms::live::door::{note_unmet_servers_in, withdraw_if_asked};
 use crate::rooms::own_events::expect_own_events;
 use crate::rooms::{LiveRoom, Standing, Summary, freshness, noting_residents, published};
 
@@ -209,6 +209,10 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     let memory = shared.lasting.lock().memory.take().filter(|_| !has_lost());
     if has_lost() {
         fall_behind(shared);
+    }
+    // The list of followers may be among what is lost.
+    if has_lost() && was_whole {
+        note_unmet_servers_in(room.log_mut())?;
     }
     // This is done before the room counts as loaded, and not in the first client's time.
     let as_io = |error| match error {

@@ -97,10 +97,7 @@ impl Present<'_> {
         event: &Pdu,
         supplied: &[Pdu],
     ) -> Result<(), JobError> {
-        self.check_acl(server)?;
-        if self.is_kept_out(server)? {
-            return Err(JobError::forbidden("your server is shut out of this room"));
-        }
+        self.check_not_shut_out(server)?;
         let leave = self.unmerged_leave_of(event.state_key().unwrap_or_default())?;
         let rests_on = self.entries_needed(event, supplied, Vec::from_iter(leave))?;
         let is_invite = |it: &&Pdu| json::get(it.content(), "membership") == Some(r#""invite""#);
@@ -133,9 +130,18 @@ impl Present<'_> {
 
     /// Refuses a server that the room's ACL denies, or any ACL among the restrictions.
     pub fn check_acl(&mut self, server: &str) -> Result<(), JobError> {
-        match self.denying_acl(server)? {
-            Some(_) => Err(JobError::forbidden("your server is banned from this room")),
-            None => Ok(()),
+        match self.denying_acl(server)?.is_some() || self.is_still_denied(server)? {
+            true => Err(JobError::forbidden("your server is banned from this room")),
+            false => Ok(()),
+        }
+    }
+
+    /// The same, and one that a withdrawn assumption had kept out in any way.
+    pub fn check_not_shut_out(&mut self, server: &str) -> Result<(), JobError> {
+        self.check_acl(server)?;
+        match self.is_kept_out(server)? {
+            true => Err(JobError::forbidden("your server is shut out of this room")),
+            false => Ok(()),
         }
     }
 

@@ -211,7 +211,7 @@ impl Present<'_> {
     /// The unsigned join of a remote server's user, or 403 if it would not be let in.
     pub fn template(&mut self, joiner: Joiner, draft: Draft) -> Result<Pdu, JobError> {
         let parents = self.parents_for_template(joiner)?;
-        self.check_acl(server_of(&draft.sender).unwrap_or_default())?;
+        self.check_not_shut_out(server_of(&draft.sender).unwrap_or_default())?;
         // Older parents may lack the invite.
         self.draft_on(parents, draft.clone()).or_else(|_| self.draft(draft))
     }

@@ -35,6 +35,9 @@ pub(super) struct Withdrawn {
     /// The forward extremities then.
     #[serde(default)]
     heads: Vec<EventId>,
+    /// The events whose states had been assumed, oldest first.
+    #[serde(default)]
+    crossings: Vec<EventId>,
     /// Until the room has been read again, the assumed events still have their verdicts.
     #[serde(skip)]
     awaits_reload: bool,
@@ -65,7 +68,10 @@ impl Present<'_> {
             by_server.extend((!removals.is_empty()).then_some((server, removals)));
         }
         let heads = [self.withdrawn_heads(), self.room.heads()].concat();
+        let mut crossings = self.withdrawn_crossings();
+        crossings.extend(self.room.assumptions().iter().map(|it| it.0.event()));
         self.memory.withdrawn = Withdrawn {
+            crossings,
             heads,
             withdrawn_at_ms: now_ms(),
             by_server,
@@ -80,6 +86,12 @@ impl Present<'_> {
     pub(in crate::rooms) fn withdrawn_heads(&self) -> Vec<EventId> {
         let heads = self.memory.withdrawn.heads.iter().copied();
         heads.filter(|id| self.room.is_waiting(id) && !self.room.skipped().contains(id)).collect()
+    }
+
+    /// The events that have lost their assumed states by a withdrawal, and still lack ancestors.
+    pub fn withdrawn_crossings(&self) -> Vec<EventId> {
+        let events = self.memory.withdrawn.crossings.iter().copied();
+        events.filter(|id| self.room.is_waiting(id) && !self.room.is_held_up(id)).collect()
     }
 
     /// Whether a withdrawn removal of a server still holds.
@@ -98,10 +110,7 @@ impl Present<'_> {
 
     /// Whether a withdrawn removal, ACL or join rule keeps a server out.
     pub(super) fn is_kept_out(&mut self, server: &str) -> Result<bool, JobError> {
-        let denies = |it: Pdu| !acl::allows(it.content(), server);
-        if self.is_still_shut_out(server)?
-            || self.withdrawn_setting(SERVER_ACL)?.is_some_and(denies)
-        {
+        if self.is_still_shut_out(server)? || self.is_still_denied(server)? {
             return Ok(true);
         }
         if self.memory.withdrawn.admitted.contains(server) || !self.is_still_closed()? {
@@ -113,6 +122,14 @@ impl Present<'_> {
             write(self.room, TABLE, KEY, &self.memory.withdrawn)?;
         }
         Ok(!is_invited)
+    }
+
+    /// Whether a withdrawn ACL denies a server. It cannot deny us, or a source that lies would keep us out.
+    pub(super) fn is_still_denied(&mut self, server: &str) -> Result<bool, JobError> {
+        let denies = |it: Pdu| !acl::allows(it.content(), server);
+        let is_ours =
+            self.context.settings.name == *server || self.context.settings.is_replica(server);
+        Ok(!is_ours && self.withdrawn_setting(SERVER_ACL)?.is_some_and(denies))
     }
 
     /// Refuses to draft a join that a withdrawn join rule would not have allowed.

@@ -3,13 +3,15 @@
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_room::assumed::{Assumption, Origin, Standing, Unchecked};
-use roomstate_room::{Room, RoomError};
+use roomstate_room::{Position, Room, RoomError};
 use roomstate_store::Database;
 
 use super::{fetched_joins, queue};
+use crate::rooms::redactions::{keep_limits, obey_skipped};
 use crate::{JobError, LiveRoom};
 
-/// It has one empty row from the request to withdraw the assumptions until that has been done.
+/// It has one row from the request for a withdrawal until that has been done. That names the event from
+/// which on assumptions go, or else all do.
 const WITHDRAWAL_TABLE: &str = "withdraw assumptions";
 
 impl LiveRoom {
@@ -34,19 +36,33 @@ impl LiveRoom {
     /// Goes on without these waiting events, because the room has all forward extremities of `source`.
     /// That server gets its allowance back for those that it was told are saved.
     pub fn skip_waiting(&mut self, ids: Vec<EventId>, source: &ServerName) -> Result<(), JobError> {
-        self.room.skip(ids);
+        self.leave_behind(ids)?;
         self.door.ledger.remove_where(&mut self.room, |room, id, entry| {
             entry.is_acknowledged && entry.sender.name == *source && room.skipped().contains(id)
         })?;
         self.forget_gaps()
     }
 
-    /// Takes all assumptions out of the history. Positions change then, so the room is read from disk
-    /// again for that, after this job.
-    pub fn withdraw_assumptions(&mut self) -> Result<(), JobError> {
+    /// Like [`Room::skip`], but the redactions among them hide their targets.
+    pub fn leave_behind(&mut self, mut ids: Vec<EventId>) -> Result<(), JobError> {
+        ids.retain(|id| !self.skipped().contains(id));
+        self.room.skip(ids.iter().copied());
+        ids.retain(|id| self.skipped().contains(id));
+        obey_skipped(self, &ids)
+    }
+
+    /// Takes the assumption at an event, and all later ones, out of the history. Positions change then,
+    /// so the room is read from disk again for that, after this job.
+    pub fn withdraw_assumptions(&mut self, from: EventId) -> Result<(), JobError> {
+        let asked = first_to_withdraw(&mut self.room)?;
+        let Some(first) = self.position(&from).into_iter().chain(asked).min() else {
+            return Ok(());
+        };
+        let first = self.id_at(first);
+        keep_limits(&mut self.room)?;
         self.present().keep_restrictions()?;
         self.door.is_withdrawing = true;
-        Ok(self.room.log_mut().put(WITHDRAWAL_TABLE, b"", b"")?)
+        Ok(self.room.log_mut().put(WITHDRAWAL_TABLE, b"", first.as_bytes())?)
     }
 
     /// Whether the room is about to be read from disk again.
@@ -70,9 +86,16 @@ impl LiveRoom {
 
 /// Carries out a [withdrawal](LiveRoom::withdraw_assumptions) in a room that is being loaded.
 pub(crate) fn withdraw_if_asked(mut room: Room<Database>) -> Result<Room<Database>, RoomError> {
-    if room.log_mut().get(WITHDRAWAL_TABLE, b"")?.is_none() {
-        return Ok(room);
-    }
+    let Some(first) = first_to_withdraw(&mut room)? else { return Ok(room) };
     room.log_mut().delete(WITHDRAWAL_TABLE, b"")?;
-    room.without_assumptions()
+    match room.is_assumed_at(first) {
+        true => room.without_assumptions_from(first),
+        false => room.without_assumptions(),
+    }
+}
+
+fn first_to_withdraw(room: &mut Room<Database>) -> Result<Option<Position>, RoomError> {
+    let Some(row) = room.log_mut().get(WITHDRAWAL_TABLE, b"")? else { return Ok(None) };
+    let named = row.try_into().ok().and_then(|id| room.position(&EventId::from_bytes(id)));
+    Ok(Some(named.unwrap_or(Position::FIRST)))
 }

@@ -1,0 +1,67 @@
+//! Servers that are out of a room as far as we know, and may be owed events all the same.
+
+use std::collections::BTreeSet;
+
+use roomstate_event::{ServerName, server_of};
+use roomstate_federation::HostPort;
+use roomstate_node::rooms::{has_unmet_servers, idle};
+use roomstate_node::{JobError, LiveRoom, RoomHandle};
+use roomstate_protocol::Timers;
+use roomstate_room::{Membership, Position};
+use tokio::time::sleep;
+
+use super::Matrix;
+use super::followers::{LOOK_BACK, add_followers, follow_with};
+use super::roster::{Follower, Share, roster, store_follower};
+
+/// A room's file that lacks its row is new since the last look.
+const TABLE: &str = "removed servers recalled";
+
+/// Takes a former follower back when a merge has undone its removal. It never saw itself out of the
+/// room, so no join tells of that.
+pub(super) async fn keep_recalling(matrix: Matrix, room: RoomHandle) {
+    let (mut summary, mut seen) = (room.watch(), 0);
+    while idle(summary.wait_for(|it| it.standing.is_serving() && it.resolved != seen)).await.is_ok()
+    {
+        seen = room.summary().resolved;
+        let recall = |room: &mut LiveRoom| {
+            let former = roster(room)?.former.keys().cloned().collect();
+            add_followers(room, former, true)
+        };
+        let _ = follow_with(&matrix, &room, recall).await;
+        idle(sleep(Timers::DEFAULT.matrix.newcomers_round)).await;
+    }
+}
+
+/// The queues do not outlast a lost disk or an import. The followers that are still in the room are found
+/// again, but one that was removed lately may not have been told.
+pub(super) fn recall_removed(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    if !room.context.losses.all().is_empty() && room.log_mut().get(TABLE, b"")?.is_none() {
+        room.log_mut().put(TABLE, b"", b"")?;
+    } else if !has_unmet_servers(room)? {
+        return Ok(Vec::new());
+    }
+    let first = room.end().back(LOOK_BACK);
+    let is_foreign =
+        |it: &Position| server_of(room.sender_at(*it)) != Some(&room.context.settings.name);
+    let removed = |it: Position| {
+        let (_, user) = room.key_at(it).filter(|key| key.1 != room.sender_at(it))?;
+        let removes = matches!(room.membership_at(it)?, Membership::Leave | Membership::Ban);
+        server_of(user)
+            .filter(|name| removes && HostPort::parse(name).is_some())
+            .map(ServerName::from)
+    };
+    let names =
+        BTreeSet::from_iter(first.until(room.end()).skip_while(is_foreign).filter_map(removed));
+    let (place, mut added) = (Follower::new(Share::OwnEvents, room.id_at(first)), Vec::new());
+    for name in names {
+        let (context, known) = (room.context.clone(), roster(room)?);
+        let is_ours = name == context.settings.name || context.settings.is_replica(&name);
+        let is_known = known.has_met(&name) || known.former.contains_key(&name);
+        if !is_ours && !is_known && !room.present().is_in_room(&name)? {
+            store_follower(room, &name, place)?;
+            added.push(name);
+        }
+    }
+    Ok(added)
+}
