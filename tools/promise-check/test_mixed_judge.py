@@ -1,0 +1,220 @@
+#!/usr/bin/env -S python3 -B
+"""The self-test of the judge of `mixed`, on records that are written here, so that no timing matters.
+
+Each false alarm must pass, and must be reported as soon as one piece of its evidence is missing.
+"""
+import unittest
+
+from mixed import selftest
+from mixed.judge import Judge
+from mixed.record import DUMMY, MEMBER, MESSAGE, REDACTION, REGISTER
+
+ROOM = "!room"
+ROLES = {"R1": "replica", "S1": "lone", "S2": "lone", "V1": "lone"}
+
+
+def user_id(label):
+    return "@" + label.replace("@", ":")
+
+
+class Story:
+    """A record of one room, whose events form a line. The last reads begin at 100 seconds."""
+
+    def __init__(self, visibility=None):
+        self.lines, self.events, self.state = [], {}, {}
+        servers = {label: {"name": label, "role": role, "witnesses": []} for label, role in ROLES.items()}
+        self.note("set up", 0, rooms=[] if visibility else [ROOM], servers=servers, began=0)
+        self.call("create", 0, "a@S2", visibility=visibility)
+        for kind, at in ("load begins", 1), ("calm", 90), ("end", 100):
+            self.note(kind, at)
+        self.create = self.event("$create", 0, "a@S2", "m.room.create", "")
+
+    def note(self, kind, at, **fields):
+        self.lines.append({"kind": kind, "t0": at, "t1": at + 0.5} | fields)
+
+    def call(self, kind, at, user, code=200, error="{}", **fields):
+        self.note(kind, at, user=user, server=user.split("@")[1], room=ROOM, code=code, error=error, retry_after="1", **fields)
+
+    def event(self, name, at, sender, kind, key=None, value=None):
+        item = [name, kind, key, value]
+        self.events[name] = {"item": item, "sender": user_id(sender), "prev": list(self.events)[-1:], "reason": None, "hash": name,
+                             "at": at, "status": "accepted", "state_hash": "hash"}
+        if key is not None:
+            self.state[kind, key] = item
+        return item
+
+    def lose_disk(self, server, at, what="empty", copied=0):
+        self.note("fault", at, what=what, servers=[server], copied=copied, ready=True)
+
+    def sync(self, at, user, items, section="join"):
+        room = {"section": section, "limited": False, "after": False, "items": items, "state": [], "status": {"caught_up": True, "unavailable": None}}
+        self.call("sync", at, user, rooms={ROOM: room})
+
+    def last_present(self, server, heads, at=101):
+        self.call("present", at, "op@" + server, 200 if heads else 404, final=True, heads=heads, state_hash=heads and "hash", caught_up=heads and True,
+                  member=None, waiting=0, unmerged=0, heard=[])
+
+    def last_state(self, user):
+        self.call("state", 101, user, final=True, items=list(self.state.values()))
+
+    def record(self):
+        state = [[*key, item[0]] for key, item in self.state.items()]
+        return [*self.lines, {"kind": "truth", "t0": 200, "room": ROOM, "events": self.events, "heads": list(self.events)[-1:], "state_hash": "hash", "state": state}]
+
+
+def ordinary_run():
+    story = Story()
+    story.sync(2, "a@R1", [story.create])
+    doomed = story.event("$doomed", 3, "a@R1", MESSAGE)
+    redaction = story.event("$redaction", 4, "a@R1", REDACTION, value="$doomed")
+    story.call("redact", 4, "a@R1", txn="t0", target="$doomed", event="$redaction")
+    counter = story.event("$counter", 5, "a@R1", REGISTER, "R1", 1)
+    story.call("put", 5, "a@R1", key="R1", n=1, event="$counter")
+    story.call("get", 6, "a@R1", type=REGISTER, key="R1", items=[counter])
+    ban = story.event("$ban", 7, "op@R1", MEMBER, "@v1:S1", "ban")
+    story.call("victim", 7, "op@R1", change="ban", target="@v1:S1", event="$ban")
+    story.call("entry", 8, "op@R1", type=MEMBER, key="@v1:S1", items=[ban], member=None)
+    for at, kind, code in (10, "login", 200), (11, "logout", 200), (12, "whoami", 401):
+        story.call(kind, at, "a@R1", code, token="token")
+    story.call("send", 20, "a@R1", 503, txn="t1", event=None)
+    message = story.event("$message", 91, "a@R1", MESSAGE, value="words-t2.")
+    story.call("send", 91, "a@R1", txn="t2", event="$message")
+    story.call("state at", 92, "op@R1", event="$message", state_hash="hash", status="accepted")
+    story.call("event", 92, "a@R1", event="$message", items=[message])
+    items = [doomed, redaction, counter, ban, message]
+    story.sync(93, "a@R1", items)
+    story.call("timeline", 93, "op@R1", items=items, hashes=["hash"] * len(items), limited=False, member=None)
+    story.last_present("R1", ["$message"])
+    story.last_state("a@R1")
+    story.call("scroll", 101, "a@R1", items=items, start=None, final=True)
+    story.call("export", 102, "op@R1", items=items)
+    return story
+
+
+def failed_join(code=502, asked_at=10, joins_again=False, has_other_user=False, heads=None):
+    story = Story()
+    if has_other_user:
+        story.event("$other", 5, "op@V1", MEMBER, "@op:V1", "join")
+    story.event("$join", 10, "b@V1", MEMBER, "@b:V1", "join")
+    story.call("member", asked_at, "b@V1", code, change="join", target="@b:V1")
+    if joins_again:
+        story.call("member", 20, "b@V1", change="join", target="@b:V1")
+    story.last_present("V1", heads)
+    story.call("joined rooms", 101, "b@V1", final=True, rooms=[])
+    return story
+
+
+def late_event(kind=DUMMY, made_at=100.5, read_at=101, heads=("$create",)):
+    story = Story()
+    story.event("$late", made_at, "op@S2", kind)
+    story.last_present("S1", list(heads), read_at)
+    story.call("more export", read_at, "op@S1", hashes=["$create"])
+    return story
+
+
+def lost_entry(server="S1", copied=0, shown_elsewhere=False):
+    story = Story()
+    for user in [f"a@{server}"] + ["a@S2"] * shown_elsewhere:
+        story.sync(10, user, [story.create, ["$lost", "m.room.topic", "", None]])
+    story.lose_disk(server, 30, "old", copied)
+    story.last_state(f"a@{server}")
+    return story
+
+
+def lost_invite(inviter="S1", copied=0, is_revoked=False):
+    story = Story("shared")
+    story.call("member", 10, f"c@{inviter}", change="invite", target="@c:S2")
+    story.sync(11, "c@S2", [], "invite")
+    if is_revoked:
+        story.event("$kick", 40, f"c@{inviter}", MEMBER, "@c:S2", "leave")
+    story.lose_disk(inviter, 30, "old", copied)
+    return story
+
+
+def lost_content(home="S1", kept=None, shown_elsewhere=False):
+    story = Story("joined")
+    story.event("$join", 5, "c@S2", MEMBER, "@c:S2", "join")
+    story.event("$message", 10, f"c@{home}", MESSAGE, value=kept)
+    if shown_elsewhere:
+        story.sync(11, "c@S2", [["$message", MESSAGE, None, "words"]])
+    story.lose_disk(home, 30)
+    story.call("scroll", 101, "c@S2", items=[], start=None, final=True)
+    return story
+
+
+def late_content(is_blank_somewhere=True, is_redacted=False):
+    story = Story("joined")
+    first, second = (story.event(name, 10, "a@S2", MESSAGE, value="words") for name in ("$first", "$second"))
+    story.sync(11, "a@S1", [second])
+    story.sync(12, "a@S1", [first])
+    if is_redacted:
+        story.call("redact", 20, "a@S2", "silent", target="$first")
+    story.call("export", 102, "op@R1", items=[[*first[:3], None] if is_blank_somewhere else first])
+    return story
+
+
+def refused_retry(server="S1", what="empty", lost_at=20, joined_at=40):
+    story, user = Story(), f"b@{server}"
+    story.event("$message", 10, user, MESSAGE, value="words-t1.")
+    story.call("send", 10, user, "silent", txn="t1", event=None)
+    story.lose_disk(server, lost_at, what)
+    story.call("send", 30, user, 403, txn="t1", event=None)
+    story.call("join", joined_at, f"op@{server}")
+    return story
+
+
+def refused_join(wiped="S1", lost_at=20):
+    story = Story("shared")
+    story.event("$invite", 10, "c@S1", MEMBER, "@c:S2", "invite")
+    story.lose_disk(wiped, lost_at)
+    story.call("member", 30, "c@S2", 403, change="join", target="@c:S2")
+    return story
+
+
+def unknown_room(contact="S1", wiped="S1", lost_at=20):
+    story = Story("shared")
+    story.lose_disk(wiped, lost_at)
+    story.call("member", 30, "c@V1", 404, f"{contact} does not hold that room", change="join", target="@c:V1")
+    return story
+
+
+class SelfTest(unittest.TestCase):
+    def assert_narrow(self, tell, promises, *real_faults):
+        """The story is excused as it is, and breaks just these promises with each of the changes."""
+        verdict = Judge(tell().record())
+        self.assertEqual(verdict.broken, {})
+        self.assertTrue(any(name.startswith("(excused") for name in verdict.counts))
+        for change in real_faults:
+            with self.subTest(**change):
+                self.assertEqual({int(name.split(":")[0]) for name in Judge(tell(**change).record()).broken}, promises)
+
+    def test_each_planted_fault_is_caught(self):
+        self.assertEqual(Judge(ordinary_run().record()).broken, {})
+        self.assertEqual(selftest.run(ordinary_run().record()), 0)
+
+    def test_a_record_without_an_end_fails(self):
+        self.assertEqual(list(Judge([]).broken), ["0: the record is complete"])
+
+    def test_a_join_that_got_502_may_be_saved(self):
+        self.assert_narrow(failed_join, {20, 149}, {"code": 200}, {"asked_at": 15}, {"joins_again": True}, {"has_other_user": True}, {"heads": ["$create"]})
+
+    def test_a_dummy_event_may_come_during_the_last_reads(self):
+        self.assert_narrow(late_event, {20, 113}, {"kind": MESSAGE}, {"made_at": 99}, {"read_at": 110})
+        self.assert_narrow(late_event, {20}, {"heads": ["$create", "$unknown"]})
+
+    def test_what_has_no_copies_may_go_with_its_disk(self):
+        self.assert_narrow(lost_entry, {51}, {"server": "R1"}, {"copied": 20}, {"shown_elsewhere": True})
+        self.assert_narrow(lost_invite, {51}, {"inviter": "R1"}, {"copied": 20}, {"is_revoked": True})
+        self.assert_narrow(lost_content, {47}, {"home": "R1"}, {"kept": "words"}, {"shown_elsewhere": True})
+
+    def test_a_message_whose_content_came_late_may_be_out_of_order(self):
+        self.assert_narrow(late_content, {45}, {"is_blank_somewhere": False}, {"is_redacted": True})
+
+    def test_a_wiped_server_may_refuse_until_it_has_joined_again(self):
+        self.assert_narrow(refused_retry, {15}, {"server": "R1"}, {"what": "old"}, {"lost_at": 5}, {"joined_at": 25})
+        self.assert_narrow(refused_join, {148}, {"wiped": "V1"}, {"lost_at": 5}, {"lost_at": 35})
+        self.assert_narrow(unknown_room, {6}, {"contact": "S2"}, {"contact": "R1", "wiped": "R1"}, {"lost_at": 35})
+
+
+if __name__ == "__main__":
+    unittest.main(buffer=True)
