@@ -173,6 +173,7 @@ These are in the order in which they happened.
 - [build-cost.md](build-cost.md): a program under 50 MB, and why the first build is no quicker without link-time optimisation.
 - [One judge of redactions](one-judge-of-redactions.md): why a kick counts after a reset has undone it, and what a member asks its witnesses.
 - [Tests on a slow machine](tests-on-a-slow-machine.md): tests that assumed which of two things is faster, and the faults that injected pauses found.
+- [Checks that had given way](checks-that-had-given-way.md): which were restored, which were wrong, and the bug that one hid.
 - [Two layouts of the promise check](two-layouts-of-the-promise-check.md): taking in a second record check, and its false alarms.
 
 ## Bugs

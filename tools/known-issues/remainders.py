@@ -98,10 +98,8 @@ def put_back_the_machine(server, meanwhile):
         shutil.copytree(copy, folder)
 
 
-@must_hold
-def machine_that_is_put_back_says_that_it_has_heard_nobody():
-    """The whole machine of a server without replicas is put back to before a ban, while the only other resident is paused.
-    The server must have the ban, or say that it has heard nobody. In the control nothing is put back."""
+def require_the_ban_on_a_machine_that_is_put_back(unless):
+    """The whole machine of a server without replicas is put back to before a ban, while the only other resident is paused."""
     first, second, banned = Server("A"), Server("B"), Hostile()
     start_all([first, second])
     require_pair(first, second, room := first.create())
@@ -111,9 +109,21 @@ def machine_that_is_put_back_says_that_it_has_heard_nobody():
     first.launch()
 
     def check():
-        if (reply := first.state(room)).status == 200 and (reply.json["caught_up"] or reply.json.get("heard") != []):
+        if (reply := first.state(room)).status == 200 and not unless(reply.json):
             require(first.membership(room, banned.user) == "ban", f"A has the banned user as joined, with caught_up: {reply.json['caught_up']}")
     throughout(25, check)
+
+
+@stated_limit
+def machine_that_is_put_back_keeps_a_ban():
+    """A server whose machine is put back to before a ban must not show the user as joined. In the control nothing is put back."""
+    require_the_ban_on_a_machine_that_is_put_back(unless=lambda _: False)
+
+
+@must_hold
+def machine_that_is_put_back_says_that_it_has_heard_nobody():
+    """A server whose machine is put back to before a ban must have it, or say that it has heard nobody. In the control nothing is put back."""
+    require_the_ban_on_a_machine_that_is_put_back(unless=lambda state: not state["caught_up"] and state.get("heard") == [])
 
 
 @stated_limit
@@ -162,5 +172,6 @@ def replica_that_comes_back_with_a_loss_hides_no_room():
 run([replica_that_comes_back_with_a_loss_hides_no_room,
      removed_server_gets_back_into_a_closed_room,
      backup_on_a_new_machine_keeps_a_ban,
+     machine_that_is_put_back_keeps_a_ban,
      machine_that_is_put_back_says_that_it_has_heard_nobody,
      one_refusal_does_not_put_a_mirror_in_doubt], seconds=120)

@@ -94,8 +94,7 @@ fn both_sides_of_a_partition_go_on_and_then_agree() {
     let nodes = federation(4, &room.servers.keys(), |_, _| true);
     let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
     let common = &room.events[partition.common];
-    // In parts, since the patience for one request is meant to find a hang, and not a busy machine.
-    common.chunks(8192).for_each(|part| import(&nodes[0], part));
+    import(&nodes[0], common);
     assert_converge(&nodes, common);
 
     network.split(nodes[2..].iter().map(|node| node.name.as_str()));

@@ -7,7 +7,7 @@ use roomstate_federation::escape;
 use roomstate_protocol::feed::wire::Message;
 use serde_json::json;
 
-use super::{Person, in_room, ok, text, with_clients};
+use super::{Person, bodies, in_room, ok, text, with_clients};
 use crate::harness::{Node, Reply, eventually};
 use crate::members::Harbor;
 use crate::rogue::{Cast, room_of};
@@ -66,7 +66,19 @@ fn a_user_whose_join_the_feed_has_not_brought_is_not_refused() {
     ok(definite(|| bob.try_say(room_id, "hello")));
     eventually(|| bob.get(&in_room(room_id, "messages?dir=b")).json.to_string().contains("hello"));
     // The message may have come in a gap, which a sync leaves to paging.
-    bob.sync_until(room_id, |room| room.section == "join");
+    let mut heard = Vec::new();
+    eventually(|| {
+        let timeline = &bob.sync(200)["rooms"]["join"][room_id]["timeline"];
+        heard = timeline["events"].as_array().map(|it| bodies(it)).unwrap_or_default();
+        if timeline["limited"] == true {
+            let path = format!("messages?dir=b&from={}", escape(&text(&timeline["prev_batch"])));
+            let page = ok(definite(|| bob.get(&in_room(room_id, &path))));
+            heard.extend(bodies(page["chunk"].as_array().unwrap()));
+        }
+        heard.retain(|it| it == "hello");
+        !heard.is_empty()
+    });
+    assert_eq!(heard, ["hello"]);
 }
 
 #[test]

@@ -155,8 +155,8 @@ mod tests {
     const COMMITS: usize = 40;
 
     /// Takes in a backlog and then many commits, in each of which a server comes and goes. Returns how
-    /// many events were looked at to tell who is in the room.
-    async fn events_visited(replicas: &[&str]) -> usize {
+    /// many events were looked at to tell who is in the room. If `asks`, each commit asks for a server's joins.
+    async fn events_visited(replicas: &[&str], asks: bool) -> usize {
         let (_folder, room, key) = open(replicas);
         let backlog =
             Vec::from_iter((0..BACKLOG).map(|_| draft(ADMIN, "m.room.message", None, "{}")));
@@ -168,6 +168,9 @@ mod tests {
             let commit = move |room: &mut LiveRoom| {
                 let ids = Vec::from_iter(drafts.into_iter().map(|it| append(room, &key, it)));
                 room.present().note_backlog(number > 0);
+                if asks {
+                    assert_eq!(room.present().unmerged_joins("b0.example")?, []);
+                }
                 room.present().has_merged(&ids[0])
             };
             assert_eq!(room.run(Priority::Live, commit).await.unwrap(), number == 0);
@@ -178,12 +181,12 @@ mod tests {
 
     #[tokio::test]
     async fn no_commit_searches_the_whole_backlog_for_a_server_s_joins() {
-        let visited = events_visited(&[]).await;
-        assert!((..2 * BACKLOG).contains(&visited), "{visited}");
+        let visited = events_visited(&[], true).await;
+        assert!((BACKLOG..2 * BACKLOG).contains(&visited), "{visited}");
     }
 
     #[tokio::test]
     async fn with_replicas_no_commit_asks_who_has_gone() {
-        assert_eq!(events_visited(&["replica.example"]).await, 0);
+        assert_eq!(events_visited(&["replica.example"], false).await, 0);
     }
 }
