@@ -8,7 +8,7 @@
 
 **Fix.** After a loss or an import, the servers that the newest 1,024 events remove become followers until they have what is due to them.
 
-**Test.** The scenario `refilled-replica-sends-what-was-queued` in `tools/known-issues`.
+**Test.** The scenarios `refilled-replica-sends-what-was-queued` and `move-sends-what-was-queued` in `tools/known-issues`.
 
 **Cost.** Such a server may get events again that it has.
 

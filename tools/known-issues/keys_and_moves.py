@@ -340,6 +340,7 @@ def move_forgets_no_retirement():
     require_drop(server, room, relay, holder, event)
 
 
+@must_hold
 def move_sends_what_was_queued():
     """A Matrix server is down during a last message and the ban of its user. It must get both after the sender's move.
     In the control the sender is only restarted."""

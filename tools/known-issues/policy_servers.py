@@ -26,7 +26,16 @@ from lib.hostile import (
 from lib.joins import Reader, try_send
 from lib.leads import TwoBranches
 from lib.members import Links
-from lib.scenarios import CONTROL, Background, require, run, set_up, throughout, within
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+    within,
+)
 
 POLICY, ACL, RULES = "m.room.policy", "m.room.server_acl", "m.room.join_rules"
 REFUSAL, FAILURE = (400, {}, b'{"errcode":"M_FORBIDDEN","error":"spam"}'), (502, {}, b"Bad Gateway")
@@ -371,6 +380,7 @@ def member_s_renewal_undoes_no_unban():
     throughout(3, check)
 
 
+@must_hold
 def damaged_room_is_still_sent_to_synapse():
     """One bit flips in a room's file, in its list of Matrix servers. The operator accepts the loss, and a user speaks.
     In the control the server is only restarted."""
