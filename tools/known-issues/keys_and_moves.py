@@ -128,6 +128,7 @@ def nginx_before(server, token):
     return ask
 
 
+@must_hold
 def other_key_under_its_id_drops_no_parked_event():
     """A join is posted and acknowledged while its server is down. That server comes back reinstalled, with a new key under the old ID.
     The operator then approves the old key. The join must resolve. In the control its server stays down."""
