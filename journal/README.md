@@ -369,6 +369,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A feeder kept a lagging message from a member for as long as the room was quiet](bugs/a-feeder-holds-back-a-lagging-message.md).
 - [A hostile feeder could show a member's client old messages a second time](bugs/a-feeder-showed-forgotten-events-again.md).
 - [A member acknowledged an event on its feeder's word, so one lost disk lost it](bugs/a-feeders-word-acknowledged-an-event.md).
+- [A first sync left out rooms that were catching up, or had a loss](bugs/a-first-sync-left-out-unread-rooms.md).
 - [In a large file, one flipped bit dropped an acknowledged ban, and no loss was named](bugs/a-flipped-inner-key-hid-a-ban.md).
 - [A member without power could still have messages refused, if an honest moderator's bans arrived late or looked older](bugs/a-flood-delays-honest-bans-into-a-heal.md).
 - [Members without power could have a resident refuse all messages, by using an honest moderator's bans](bugs/a-flood-made-a-heal-of-honest-bans.md).
@@ -403,6 +404,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A join through this server alone was refused in a restricted room](bugs/a-join-via-oneself-had-no-authoriser.md).
 - [A join was acknowledged before its key was on the disk](bugs/a-join-was-acknowledged-before-its-key-was-saved.md).
 - [A join was withdrawn for a second, although nothing had undone it](bugs/a-join-was-withdrawn-as-it-was-merged.md).
+- [After a join that got 200, its user was refused, and a leave got 200 without leaving](bugs/a-joined-user-was-refused-until-the-history-came.md).
 - [A Synapse ignored the events that we sent while it was still joining](bugs/a-joining-synapse-ignored-our-first-events.md).
 - [Any server's key document could plant keys for other servers in a keys file](bugs/a-key-document-planted-keys-for-others.md).
 - [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
@@ -422,6 +424,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A late leave hid a kick, so that the kicked server read on](bugs/a-late-leave-hid-a-kick.md).
 - [A resident's late retry lifted a later ban, and so did a slow invite and a crowd that overtook a plan](bugs/a-late-retry-lifted-a-ban.md).
 - [A replica that is added after a loss lets an old export pass for the present](bugs/a-later-replica-passes-an-old-export.md).
+- [Crossing a gap hid all that a user had said, if that user left within the gap](bugs/a-leave-in-a-gap-hid-all-earlier-messages.md).
 - [A leave that another server had spoilt was acknowledged, and never counted](bugs/a-leave-of-another-version-was-acknowledged.md).
 - [A server that had left a room called its old state complete](bugs/a-left-room-was-called-current.md).
 - [An event whose line had a spoilt beginning was passed over](bugs/a-line-with-a-spoilt-beginning-was-passed-over.md).
@@ -537,6 +540,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An upgraded server ignored `ROOMSTATE_PEERS`, and ran without replicas](bugs/an-upgrade-ignored-the-replicas-of-the-old-variable.md).
 - [A resident kept redacted copies for minutes, while it asked dead servers for their state](bugs/dead-servers-held-up-whole-copies.md).
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
+- [A member told joined users that they were in no room](bugs/a-member-denied-users-that-its-timeline-lacked.md).
+- [A member that was cut off invented an invite from the user to itself](bugs/a-member-invented-an-invite.md).
+- [On a member, a client read the old state after its own acknowledged change](bugs/a-member-read-the-state-before-its-own-change.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
 - [A resident that does not hold a ban yet takes the banned server's backdated join, and passes it on](bugs/a-resident-without-the-ban-lets-a-server-back-in.md).
@@ -552,6 +558,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A restarted resident stayed behind every Synapse but its gateway](bugs/a-restarted-resident-greeted-only-its-gateway.md).
 - [After a restore or an import, expired keys signed requests again](bugs/a-restore-revived-expired-keys.md).
 - [A restored backup's join overwrote the later one that a replica had](bugs/a-restored-join-overwrote-a-later-one.md).
+- [After a lost disk, a member gave clients the state at its join, and words that it had redacted](bugs/a-restored-member-answered-from-its-past.md).
 - [After a restore, a member sent a retried message twice](bugs/a-restored-member-sent-a-retry-again.md).
 - [A restored server never became ready if its only source had been let into a closed room since the backup](bugs/a-restored-server-never-asked-for-an-offer.md).
 - [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).
@@ -577,6 +584,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A room that an earlier version had imported still sent to no Synapse](bugs/a-room-imported-earlier-sent-to-no-synapse.md).
 - [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
 - [A room that was put back together with its count passed for current](bugs/a-room-was-put-back-with-its-count.md).
+- [A banned user read what was said after its ban, once a second ban arrived](bugs/a-second-ban-let-the-banned-user-read-on.md).
 - [A lost join under a second name wins after the ban, and that name reads on](bugs/a-second-name-s-lost-join-comes-back.md).
 - [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
 - [A server name could have any number of zeros before its port](bugs/a-server-name-could-be-endless.md).
@@ -601,12 +609,14 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A server that stood in for a member gave every new event to its contact, also after that was banned](bugs/a-stand-in-gave-its-events-to-a-banned-contact.md).
 - [A steady supply of large merges that were not quite ancient held back a ban](bugs/a-steady-supply-of-large-merges-held-back-a-ban.md).
 - [At a stop, a join got 200 with a stage before the one that it had asked for](bugs/a-stop-answered-a-join-with-an-earlier-stage.md).
+- [The first answers after a start believed the last run about caught-up and deleted rooms](bugs/a-stored-mark-passed-for-the-present.md).
 - [Small storms ended with servers that disagreed](bugs/a-storm-ended-before-its-servers-agreed.md).
 - [Anybody who joined through a mirror could make it call an old state the present](bugs/a-stranger-ended-a-mirror-s-doubt.md).
 - [A stranger's signatures took all the threads that check events, almost uncharged](bugs/a-stranger-s-signatures-were-not-charged.md).
 - [A waiting join still outlasted a ban if it came from a stranger, or in a room with assumptions](bugs/a-stranger-s-waiting-join-outlasted-a-ban.md).
 - [A stranger could have rejected events stored in a room that had assumptions or was being joined](bugs/a-stranger-stores-rejected-events-beside-assumptions.md).
 - [A witness that knew of a gap signed that its old heads were complete](bugs/a-stuck-witness-signed-fresh-times.md).
+- [A member without witnesses told its users that they had left](bugs/a-suspended-member-said-that-its-users-had-left.md).
 - [A Synapse that left during an outage made a resident take itself for removed](bugs/a-synapse-that-left-stopped-a-resident.md).
 - [A Synapse whose user was banned during its join was never told](bugs/a-synapse-that-was-banned-while-joining-was-not-told.md).
 - [A loss that was taken over spread to intact replicas, and all stopped serving](bugs/a-taken-over-loss-stopped-intact-replicas.md).
@@ -654,6 +664,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A test of bad contacts failed now and then, because an earlier newcomer sent the join's state](bugs/an-earlier-newcomer-raced-a-test-s-good-contact.md).
 - [Any user of a Synapse could cut that whole Synapse off](bugs/an-edu-cut-a-synapse-off.md).
 - [A join through a contact that has lost the room gets 404](bugs/an-emptied-contact-denies-the-room.md).
+- [`GET /keys` gave a short list while an emptied server waited for its replicas](bugs/an-emptied-server-listed-too-few-keys.md).
 - [A server that had lost a room gave an empty export and an empty backup, with 200](bugs/an-empty-backup-got-200.md).
 - [A member that served an endless line kept real ancestors from being asked for](bugs/an-endless-line-hid-real-ancestors.md).
 - [An event lay for 33 seconds in the inbox of a Synapse with the module](bugs/an-event-lay-in-synapse-s-inbox.md).
@@ -688,6 +699,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An older write-ahead log cost a newer, intact database its events](bugs/an-older-log-cost-a-newer-file-its-events.md).
 - [A server that had left a world-readable room ended a restored server's wait](bugs/an-onlooker-ended-a-wait.md).
 - [An honest server's origin note made a notary's forgery verify under the true keys](bugs/an-origin-note-covered-a-forgery.md).
+- [Under overload, clients got an old state with 200, and 404 for their own messages](bugs/an-overloaded-room-gave-its-old-state.md).
 - [An event that an earlier version signed a few bytes too large cannot reach other servers](bugs/an-oversized-event-stays-unreadable.md).
 - [`audit` had nothing to put back while the banned user was in the room](bugs/an-undone-ban-was-called-harmless.md).
 - [A kick on a far branch that the resolution undoes keeps a server out while the room is quiet](bugs/an-undone-kick-holds-in-a-quiet-room.md).
@@ -751,6 +763,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A replica that does not wait for a lost ban ends the wait of the other](bugs/one-replica-ends-the-other-s-wait-for-a-ban.md).
 - [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
 - [One lying resident made a member's `entries` endless](bugs/one-resident-made-entries-endless.md).
+- [One member room that was out of reach delayed every sync by 30 to 110 seconds](bugs/one-silent-room-delayed-every-sync.md).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).
 - [One lying witness cut a removed member's timeline short](bugs/one-witness-cut-a-removed-member-s-timeline-short.md).
@@ -773,6 +786,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Whether a replica knew a lost disk was misjudged, both ways](bugs/replicas-were-misjudged-after-a-loss.md).
 - [Two restored replicas vouched for each other](bugs/restored-replicas-vouched-for-each-other.md).
 - [A member's rooms could wait for a feed for good](bugs/rooms-waited-for-a-feed-for-good.md).
+- [After a lost disk or a move, the stream repeated whole rooms without `limited`](bugs/rooms-came-again-without-limited.md).
 - [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
 - [Two servers whose own ACLs denied each other kept different states, and both said that they had caught up](bugs/servers-that-deny-each-other-differ.md).
 - [One user's joins through a slow server stopped every room](bugs/slow-histories-stopped-every-room.md).

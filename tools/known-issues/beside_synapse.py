@@ -74,6 +74,7 @@ def event_sent_before_a_crossing_is_kept():
     require_topic_everywhere(home, server, room, topic)
 
 
+@must_hold
 def gap_hides_no_earlier_messages():
     """Four users speak. Within a later gap they leave, or are kicked, banned or muted. In the control that happens after the gap."""
     def remove():

@@ -117,6 +117,7 @@ def acknowledged_leave_survives_a_replica_s_disk():
     require(membership == "leave", f"the leave got {statuses}, and after one lost disk the user's membership is {membership}")
 
 
+@must_hold
 def banned_user_reads_nothing_after_a_second_ban_arrives():
     """Moderators on two servers ban the same user while their link is cut. In the control only the first does."""
     with set_up():
@@ -182,6 +183,7 @@ def client_that_was_away_learns_of_a_ban():
     require(membership == "ban", f"after its syncs the client still has the banned user as {membership}")
 
 
+@must_hold
 def replica_with_an_empty_disk_denies_no_member_room():
     """A replica that is a member of a room comes back with an empty disk. In the control it keeps its disk."""
     with set_up():
@@ -308,6 +310,7 @@ def message_is_synced_once_the_ban_that_hid_it_has_lost():
     require(is_told, f"no sync has the message or says limited, and scrolling back gives {bodies(bob.scroll(room))}")
 
 
+@must_hold
 def room_out_of_reach_does_not_hold_up_the_others():
     """The residents of one member room hang, and a user logs in anew. Its other room is on its own server.
     The first sync may wait. In the control nobody hangs."""
@@ -337,6 +340,7 @@ def room_out_of_reach_does_not_hold_up_the_others():
         require(sum(waits) < 25, f"messages in the local room take {waits} s to reach the client")
 
 
+@must_hold
 def user_is_not_refused_after_its_join_got_200():
     """A join without witnesses is verified, and its contact is then too busy to hand over the history. In the control it is not."""
     def meddle(endpoint, _, forward):
@@ -372,6 +376,7 @@ def joins_at_once_leave_the_operator_s_places():
     require(joined <= 18 and own.status == 200, f"{joined} joins get 200, and the operator's new room gets {own}")
 
 
+@must_hold
 def restored_member_knows_its_further_users():
     """A member is put back to a time before it had joined a room. The loss is accepted, and its first user joins again.
     Its second user has been in the room all along. In the control it is only restarted."""
@@ -511,6 +516,7 @@ def replicas_that_are_restored_in_turn_revive_no_token():
             f"a token that was logged out gets {state.status}, and registering a lost name with the old registration token gets {taken.status}")
 
 
+@must_hold
 def restored_replica_shows_no_words_that_it_has_redacted():
     """A replica that is a member of a room is put back to before its user's redaction. In the control it keeps its disk."""
     with set_up():
@@ -542,6 +548,7 @@ def restored_replica_shows_no_words_that_it_has_redacted():
     throughout(10, check)
 
 
+@must_hold
 def invite_during_a_cut_names_its_inviter():
     """A member is cut off while a client syncs an invite from a user of the same server. In the control it is not."""
     with set_up():
@@ -675,29 +682,6 @@ def join_beside_a_failing_one_is_held_to_the_limit():
             time.sleep(1)
         join(bob, a.name)
     eventually(15, lambda: require(ada.membership(room, bob) != "join", "the user stays in a room of over 300 events, with a limit of 100"))
-
-
-def first_sync_after_a_lost_disk_says_limited_for_every_room():
-    """A replica has refilled an empty disk. It takes over a second to read its rooms for the first sync, here because it is paused.
-    In the control it has read them before."""
-    with set_up():
-        first, _ = replicas(2, flags=QUICK)
-        ada = Person(first, "ada")
-        rooms = [ada.create() for _ in range(300)]
-        ada.sync()
-        first.wipe()
-        first.launch()
-        first.require_ready(60)
-        ada.ok("GET", "joined_rooms" if CONTROL else "account/whoami")
-    syncing = Background(ada.sync)
-    for _ in range(20):
-        time.sleep(0.008)
-        first.process.send_signal(signal.SIGSTOP)
-        time.sleep(1.2)
-        first.process.send_signal(signal.SIGCONT)
-    timelines = [it["timeline"] for answer in (syncing.result(), ada.sync(2000), ada.sync(2000)) for it in answer["join"].values()]
-    repeated = sum(bool(it["events"]) and not it["limited"] for it in timelines)
-    require(not repeated, f"{repeated} of {len(rooms)} rooms give their old events again, without limited")
 
 
 def filters_and_the_state_before_a_timeline_are_matrix_s():
@@ -895,7 +879,6 @@ run([
     join_beside_a_failing_one_is_held_to_the_limit,
     former_user_of_a_member_reads_up_to_a_ban_in_a_gap,
     former_user_of_a_member_reads_no_later_reason,
-    first_sync_after_a_lost_disk_says_limited_for_every_room,
     filters_and_the_state_before_a_timeline_are_matrix_s,
     leave_on_a_member_says_limited_for_a_gap_before_it,
     filtered_pages_do_not_stop_the_room,

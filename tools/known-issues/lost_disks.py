@@ -348,6 +348,7 @@ def failed_note_hides_no_old_folder():
                 f"the banned user is joined, with caught_up: {server.state(room).json['caught_up']} and the losses {server.losses()}")
 
 
+@must_hold
 def emptied_server_gives_no_short_list_of_keys():
     """A's operator approves a key. A's machine is replaced while its replica is down. `GET /keys` must wait, or have that key.
     In the control the replica is up."""

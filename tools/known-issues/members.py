@@ -112,6 +112,7 @@ def member_becomes_a_resident_after_its_first_residents_have_gone():
     require(join.reached("resident"), f"{join}, with {join.last.get('events_fetched')} events fetched, while it is fed and not stale")
 
 
+@must_hold
 def second_user_keeps_its_room_when_the_first_joins_again():
     """A member has two users in a room, and the first leaves and joins again. The second's list of rooms must still have the
     room, or name it in `not_covered`. In the control the first user stays."""
@@ -591,6 +592,7 @@ def resident_stays_one_when_witnesses_are_named_again():
     eventually(30, has_the_present)
 
 
+@must_hold
 def returning_resident_does_not_refuse_its_verified_user():
     """A resident without witnesses leaves, and joins again over a slow link. From `verified` on, its user's message may have
     to wait, but must not be refused. In the control this is its first join."""

@@ -257,6 +257,7 @@ def one_question_of_a_banned_server_holds_up_no_room():
     require(max(waits) < 3, f"one request keeps a send waiting for {max(waits):.1f} s")
 
 
+@must_hold
 def first_sync_after_a_start_claims_no_old_evidence():
     """A server is down for 35 seconds, in which its user is banned, and comes back cut off. Its first sync does not
     call the room caught up. In the control it is only cut off."""

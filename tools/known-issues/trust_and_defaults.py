@@ -296,6 +296,7 @@ def backdated_events_do_not_empty_a_member_s_timeline():
     throughout(60, check)
 
 
+@must_hold
 def stream_does_not_leave_out_a_room_with_a_loss():
     """A room's files are put back to before a user's join, while the other resident is down. The server knows of that loss.
     The user's stream may be refused, or call the room unavailable, but not leave it out. In the control nothing is put back."""
@@ -317,6 +318,7 @@ def stream_does_not_leave_out_a_room_with_a_loss():
     throughout(5, lambda: require_in_stream(server, user, room))
 
 
+@must_hold
 def stream_does_not_leave_out_a_room_after_a_restart():
     """The same without any loss. The server's first question about a stream comes just after a restart, while the other resident
     is down. In the control it comes once the server is ready."""

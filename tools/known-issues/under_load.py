@@ -57,6 +57,7 @@ def kick_beside_ban_lifts_nothing():
     require(not lifted, f"{lifted} of 20 acknowledged bans are lifted by a kick, and nobody has asked for an unban")
 
 
+@must_hold
 def emptied_member_gives_no_old_state():
     """A replica that is a member of a room comes back with an empty disk, while two of its three witnesses are out of reach. Its client
     has read the new topic before. It must get that again, or 503. In the control the disk is kept."""
@@ -78,6 +79,7 @@ def emptied_member_gives_no_old_state():
     throughout(15, check)
 
 
+@must_hold
 def acknowledged_leave_leaves():
     """Three replicas hold a room that their users have left. A user joins it again, and leaves as soon as that is answered. If the leave
     gets 200, the user must end outside the room. There is no fault. In the control the user waits until the room is among its own."""
@@ -126,6 +128,7 @@ def client_can_fill_a_members_gap():
     require(within(40, follow), f"the client never gets {len(missing)} of 600 messages. The member says has_gap: {room.standing(member).get('has_gap')}")
 
 
+@must_hold
 def emptied_member_knows_its_users():
     """A replica that is a member of a room comes back with an empty disk. A user who has joined that room must not be told that it is in no
     room, or get 403 for a message. In the control the disk is kept."""
@@ -144,6 +147,7 @@ def emptied_member_knows_its_users():
     throughout(15, check)
 
 
+@must_hold
 def member_reads_its_own_write():
     """A member's feeders are out of reach, and two of its witnesses are not. Its client sets the topic and gets 200. A read must then
     give that topic, or 503. In the control no link is cut."""
@@ -325,6 +329,7 @@ def members_refusal_names_its_event():
     require(not is_in_room or "event_id" in reply.json, f"the message is in the room, but its request got {reply}, with no event_id")
 
 
+@must_hold
 def overload_gives_no_old_state():
     """A room's queue is kept full, with `limits.room_queue` at 16. A client sets the topic and reads it, again and again. After a 200, the read
     must give the new topic, or 429 or 503. In the control the queue has its default length."""
@@ -344,27 +349,6 @@ def overload_gives_no_old_state():
             reply = ada.call("GET", topic)
             require(reply.status in BUSY or reply.json == {"topic": str(number)}, f"the topic {number} is acknowledged, and the next read gets {reply}")
         time.sleep(0.05)
-
-
-def sync_repeats_nothing_after_a_refill():
-    """A user is in 150 small rooms, and its replica comes back with an empty disk. The first sync takes over a second: here by a pause, and with
-    900 rooms by itself. /sync may give events again, but only with `limited`. In the control the disk is kept."""
-    _, (replica, *_), _ = replicas_and_other()
-    with set_up():
-        ada = Client(replica, "ada")
-        rooms = {ada.create() for _ in range(150)}
-        seen = {it["event_id"] for room in ada.sync()["join"].values() for it in room["timeline"]["events"]}
-        replica.kill() if CONTROL else replica.wipe()
-        replica.start()
-        time.sleep(15)  # for the rooms to be unloaded
-    first = Background(ada.sync)
-    time.sleep(0.02)
-    replica.process.send_signal(signal.SIGSTOP)
-    time.sleep(1.5)
-    replica.process.send_signal(signal.SIGCONT)
-    timelines = [news["timeline"] for answer in [first.result(), *(ada.sync(1000) for _ in range(5))] for news in answer["join"].values()]
-    repeating = sum(not it["limited"] and any(event["event_id"] in seen for event in it["events"]) for it in timelines)
-    require(not repeating, f"{repeating} of {len(rooms)} rooms come a second time, without `limited`")
 
 
 def resident_hides_what_evades_a_kick():
@@ -439,5 +423,5 @@ def timeline_has_what_messages_has():
 run([kick_beside_ban_lifts_nothing, emptied_member_gives_no_old_state, acknowledged_leave_leaves, client_can_fill_a_members_gap,
      emptied_member_knows_its_users, member_reads_its_own_write, sync_has_a_redaction_obeyed_late, invite_can_be_accepted_at_once,
      withdrawn_invite_leaves_sync, second_invite_reaches_its_user, new_name_reaches_the_room, retried_redaction_gets_its_event,
-     members_refusal_names_its_event, overload_gives_no_old_state, sync_repeats_nothing_after_a_refill, resident_hides_what_evades_a_kick,
+     members_refusal_names_its_event, overload_gives_no_old_state, resident_hides_what_evades_a_kick,
      timeline_has_what_messages_has], seconds=180)

@@ -123,6 +123,7 @@ def witnessed_room():
     return maker, *others, room
 
 
+@must_hold
 def member_without_witnesses_has_not_left():
     """The operator takes the witnesses out of a member's settings, and restarts it. Its user is still in the room, so no answer may say
     that she is not. In the control the witnesses stay."""
@@ -295,6 +296,7 @@ def returning_replica_deletes_no_restored_room():
     throughout(5, check)
 
 
+@must_hold
 def stream_after_a_move_repeats_nothing():
     """The rooms are moved as events, and a program goes on with its stream's token while another resident is slow to answer.
     Each event must come once, or its room must say `limited`. In the control that resident answers at once."""
@@ -402,6 +404,7 @@ def loss_accepted_without_clients_closes_registration():
     require(Person(server, "bob", register=False).try_to_register().status != 200, "the old registration token gets a lost name")
 
 
+@must_hold
 def deleted_room_is_in_no_user_s_list():
     """A room is deleted after a restart, before anybody has read a stream. Its user's list must not have it as joined.
     In the control the stream is read between the restart and the deletion."""

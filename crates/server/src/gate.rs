@@ -89,7 +89,7 @@ pub(crate) async fn guard(
     if let Some(member) = restored_member(&server, room_id.as_ref()).filter(|_| !is_among(&REPAIRS))
     {
         let patience = Timers::DEFAULT.replicas.catching_up_patience;
-        let confirmed = tokio::time::timeout(patience, member.until_up_to_date()).await;
+        let confirmed = tokio::time::timeout(patience, until_confirmed(&member)).await;
         confirmed.map_err(|_| errors::unavailable(CATCHING_UP))?;
     }
     let request_method = request.method().clone();
@@ -119,7 +119,7 @@ fn guard_stranger(server: &Server, response: Response) -> Result<Response, Matri
 pub(crate) fn may_lack_redactions(server: &Server, room_id: &RoomId) -> bool {
     match server.members.in_charge(room_id) {
         Some(_) => restored_member(server, Some(room_id))
-            .is_some_and(|it| it.until_up_to_date().now_or_never().is_none()),
+            .is_some_and(|it| until_confirmed(&it).now_or_never().is_none()),
         None => match server.rooms.get(room_id) {
             Some(room) => is_gated(server, &room),
             None => !server.directory.knows_all_rooms(),
@@ -136,7 +136,12 @@ fn gated_room(server: &Server, room_id: &RoomId) -> Option<RoomHandle> {
 /// After a loss, a membership has to hear its witnesses again.
 fn restored_member(server: &Server, room_id: Option<&RoomId>) -> Option<Member> {
     let member = server.members.in_charge(room_id?)?;
-    server.replicas().may_have_old_memberships().then_some(member)
+    (member.is_restored() || server.replicas().may_have_old_memberships()).then_some(member)
+}
+
+async fn until_confirmed(member: &Member) {
+    member.until_recovered().await;
+    member.until_up_to_date().await;
 }
 
 /// A room that cannot be read has a refusal of its own.

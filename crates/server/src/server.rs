@@ -206,9 +206,7 @@ impl Server {
     /// whose join is about to fetch the room.
     pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, MatrixError> {
         self.directory.room(room_id).map_err(|error| match self.joins.is_fetching(room_id) {
-            true => {
-                errors::unavailable("this server has joined that room, and is still fetching it")
-            }
+            true => join::Joins::still_fetching().into(),
             false => error.into(),
         })
     }
@@ -252,6 +250,9 @@ impl Server {
     ) -> Result<(Pdu, usize), AuthorError> {
         let save_elsewhere = |event| async move { self.joins.save_as_a_member_would(&event).await };
         room.wait_briefly_until_serving().await;
+        if self.joins.is_pending_for(room.room_id(), &draft.sender).await? {
+            return Err(join::Joins::still_fetching().into());
+        }
         let (asked_ts, may_be_spared) = (
             roomstate_federation::now_ms(),
             txn_id.is_none() && draft.condition != Condition::WhileJoined,

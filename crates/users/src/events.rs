@@ -75,8 +75,9 @@ impl ShownEvent {
     async fn new(view: &mut dyn View, found: Found, extent: &Extent) -> Result<Self, JobError> {
         let (Found { pdu, position, redaction, .. }, mut redacted_because) = (found, None);
         if let Some((redaction, at)) = redaction {
-            let is_open =
-                at < extent.end && audiences(view, &[&redaction]).await? == [Audience::Shared];
+            let is_open = at < extent.end
+                && !view.within(extent, vec![redaction.id()]).await?.is_empty()
+                && audiences(view, &[&redaction]).await? == [Audience::Shared];
             redacted_because = Some(if is_open { redaction } else { redaction.redacted() });
         }
         let audience = Audience::default();

@@ -20,6 +20,9 @@ pub(crate) struct Extent {
     pub invited: u64,
     /// Whether the history visibility may ever have been narrower than `shared`.
     pub is_narrowed: bool,
+    /// Whether it is a former member's, and so has only the heads and their ancestors.
+    #[serde(skip)]
+    pub ends_at_heads: bool,
     /// The state, if this server is a member. It then has no count of the room's users.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fed: Option<Box<FedState>>,
@@ -35,10 +38,9 @@ pub(crate) struct FedState {
     pub pending_join: Option<EventId>,
     /// Whether the timeline lacked events that the heads lead to.
     pub has_gap: bool,
-    /// Whether the timeline may have events that the heads do not lead to, and that must not be shown.
-    pub ends_at_heads: bool,
-    /// Whether a membership of one of our users may have left the timeline before it was looked at.
-    pub may_lack_users: bool,
+    /// Whether all members were searched for our users, and the timeline has missed no event since.
+    #[serde(default)]
+    pub has_all_users: bool,
 }
 
 impl Extent {

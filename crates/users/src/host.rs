@@ -18,8 +18,21 @@ pub trait Host: Send + Sync + 'static {
     /// This server's membership of a room, also one that has ended.
     fn member(&self, room_id: &RoomId) -> Option<Member>;
 
-    /// The rooms for which a membership answers.
+    /// The rooms for which a membership answers, or would if it were not suspended.
     fn member_rooms(&self) -> Vec<RoomId>;
+
+    /// Whether a membership of the room waits for the settings to name witnesses.
+    fn is_suspended(&self, room_id: &RoomId) -> bool;
+
+    /// The rooms whose join a user has begun, and that may still be on their way.
+    fn unfinished_joins(&self, user: &str) -> Vec<RoomId>;
+
+    /// Whether another server has taken the join by which a user brings a room here, and that room lacks it.
+    fn awaits_join(
+        &self,
+        room_id: RoomId,
+        user: String,
+    ) -> BoxFuture<'static, Result<bool, JobError>>;
 
     /// How this server has verified its join of a room.
     fn basis_of(&self, room_id: &RoomId) -> JoinBasis;
@@ -66,6 +79,11 @@ pub struct Status {
     pub unavailable: Option<String>,
     /// How this server checked the state at its join.
     pub join: JoinBasis,
+}
+
+/// The words of an error, without its status.
+pub(crate) fn reason_of(error: JobError) -> String {
+    roomstate_federation::MatrixError::from(error).message
 }
 
 /// How the state at a join was verified.

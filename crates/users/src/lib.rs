@@ -21,6 +21,7 @@ mod mark;
 mod reader;
 mod span;
 mod token;
+mod unfed;
 mod users;
 mod view;
 mod visibility;

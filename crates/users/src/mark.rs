@@ -37,15 +37,15 @@ pub(crate) struct OwnEntry {
 /// The entries of this server's users that may have changed between two extents.
 pub(crate) type OwnEntries = Vec<(String, Option<OwnEntry>)>;
 
-/// The extent of a room as it is now. See [`View::measure`].
+/// The extent of a room as it is now. See [`View::measure`]. The entries of the users `sought` come in any case.
 pub(crate) async fn measure(
     view: &mut dyn View,
     heads: Vec<EventId>,
     earlier: Option<Extent>,
-    known: BTreeSet<String>,
+    [known, sought]: [BTreeSet<String>; 2],
 ) -> Result<(Extent, OwnEntries), JobError> {
     let (extent, users) = view.measure(&heads, earlier.as_ref(), known).await?;
-    let users = Vec::from_iter(users);
+    let users = Vec::from_iter(&users | &sought);
     let lines = view.memberships(&extent, &users).await?;
     Ok((extent, users.into_iter().zip(lines.iter().map(|it| OwnEntry::of(it))).collect()))
 }

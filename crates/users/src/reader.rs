@@ -5,8 +5,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::stream::BoxStream;
 use roomstate_event::{EventId, Pdu};
+use roomstate_matrix::MEMBER;
 use roomstate_node::JobError;
-use roomstate_node::member::{Member, MemberError};
+use roomstate_node::member::Member;
 
 use crate::events::{
     EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, ShownEvent, read_entries, read_state, slices_of,
@@ -16,6 +17,7 @@ use crate::extent::Extent;
 use crate::index::Index;
 use crate::mark::Mark;
 use crate::token::PageToken;
+use crate::unfed::Unfed;
 use crate::view::{Hole, Part, Source, View, member_key};
 use crate::visibility::seen_by;
 
@@ -31,8 +33,7 @@ pub struct Reader {
     index: Index,
     user: String,
     extent: Extent,
-    /// A member's own events that the extent may lack.
-    unfed: Vec<Pdu>,
+    unfed: Unfed,
 }
 
 /// Which way to page.
@@ -75,7 +76,7 @@ impl Reader {
     pub(crate) async fn open(
         source: Source,
         index: Index,
-        (mark, unfed): (Arc<Mark>, Vec<Pdu>),
+        (mark, unfed): (Arc<Mark>, Unfed),
         user: &str,
     ) -> Result<Self, JobError> {
         let name = user.to_owned();
@@ -102,6 +103,9 @@ impl Reader {
         limit: usize,
         filter: EventFilter,
     ) -> Result<Page, JobError> {
+        let has_newest =
+            if direction == Direction::Forward { to.is_none() } else { from.is_none() };
+        self.unfed.require_none(|it| has_newest || it.redacts().is_some())?;
         let (from, to) = (self.in_log(from).await?, self.in_log(to).await?);
         let request = PageRequest { from, to, direction, limit, filter };
         let (extent, user, former) = (self.extent.clone(), self.user.clone(), self.source.former());
@@ -112,6 +116,7 @@ impl Reader {
 
     /// One event, or 404 if there is no such event that the user may see.
     pub async fn event(&self, id: EventId) -> Result<ShownEvent, JobError> {
+        self.unfed.require_none(|it| it.redacts() == Some(id))?;
         let (extent, user) = (self.extent.clone(), self.user.clone());
         let found = self.source.read_timeline(move |view| {
             Box::pin(async move {
@@ -121,20 +126,25 @@ impl Reader {
             })
         });
         let unknown = JobError::not_found("there is no such event, or you may not see it");
-        found.await?.pop().ok_or_else(|| self.unless_unfed(unknown, |it| it.id() == id))
+        found.await?.pop().ok_or_else(|| self.unfed.or_refusal(unknown, |it| it.id() == id))
     }
 
     /// One entry of the state.
     pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<ShownEvent>, JobError> {
         let keys = vec![(event_type.into(), key.into())];
-        Ok(read_entries(&self.source, &self.extent, keys).await?.pop())
+        let entry = read_entries(&self.source, &self.extent, keys).await?.pop();
+        let id = entry.as_ref().map(|it| it.pdu.id());
+        self.unfed.require_none(|it| {
+            it.event_type() == event_type && it.state_key() == Some(key) && Some(it.id()) != id
+                || id.is_some() && it.redacts() == id
+        })?;
+        Ok(entry)
     }
 
     /// A refusal that rests on an entry, or a 503 if an event of this server is about to replace that.
     pub fn refusal_by_entry(&self, event_type: &str, key: &str, refusal: JobError) -> JobError {
-        self.unless_unfed(refusal, |it| {
-            it.event_type() == event_type && it.state_key() == Some(key)
-        })
+        self.unfed
+            .or_refusal(refusal, |it| it.event_type() == event_type && it.state_key() == Some(key))
     }
 
     /// The memberships of those who have sent some events.
@@ -163,14 +173,13 @@ impl Reader {
             })
         });
         let unknown = JobError::not_found("there is no such event");
-        read.await?.ok_or_else(|| self.unless_unfed(unknown, |it| it.id() == id))
-    }
-
-    fn unless_unfed(&self, refusal: JobError, matters: impl Fn(&Pdu) -> bool) -> JobError {
-        if self.unfed.iter().any(matters) { MemberError::LacksOwnEvent.into() } else { refusal }
+        read.await?.ok_or_else(|| self.unfed.or_refusal(unknown, |it| it.id() == id))
     }
 
     async fn entries(&self, part: Part) -> Result<Entries, JobError> {
+        let is_part = |it: &Pdu| matches!(part, Part::All) || it.event_type() == MEMBER;
+        self.unfed
+            .require_none(|it| it.state_key().is_some() && is_part(it) || it.redacts().is_some())?;
         let slices = slices_of(&self.source, &self.extent, part).await?;
         Ok(read_state(&self.source, &self.extent, slices))
     }

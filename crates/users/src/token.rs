@@ -12,6 +12,8 @@ pub struct StreamToken {
     /// The run of the server that gave it. A restored data folder would use the same serials again.
     pub(crate) run: u32,
     pub(crate) serial: u64,
+    /// Whether its holder has followed a stream that was lost, and so may have had any room's events.
+    pub(crate) follows_loss: bool,
 }
 
 /// A place between two of a room's events.
@@ -52,7 +54,7 @@ impl PageToken {
 
 impl fmt::Display for StreamToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "s{}_{:x}", self.serial, self.run)
+        write!(f, "s{}_{:x}{}", self.serial, self.run, if self.follows_loss { "_l" } else { "" })
     }
 }
 
@@ -62,7 +64,9 @@ impl FromStr for StreamToken {
     fn from_str(text: &str) -> Result<Self, JobError> {
         let parse = || {
             let (serial, run) = text.strip_prefix('s')?.split_once('_')?;
-            Some(Self { serial: serial.parse().ok()?, run: u32::from_str_radix(run, 16).ok()? })
+            let (run, follows_loss) = run.strip_suffix("_l").map_or((run, false), |it| (it, true));
+            let (serial, run) = (serial.parse().ok()?, u32::from_str_radix(run, 16).ok()?);
+            Some(Self { serial, run, follows_loss })
         };
         parse().ok_or_else(|| JobError::invalid("that is no token of this server's"))
     }

@@ -20,6 +20,7 @@ mod history_memory;
 mod membership;
 mod newcomer;
 mod parts;
+mod pending;
 mod progress;
 mod proven_parents;
 mod refusals;

@@ -45,6 +45,7 @@ mod relay;
 mod removal;
 mod residents;
 mod resting;
+mod restored;
 mod sending;
 mod timeline;
 mod transactions;
@@ -289,6 +290,11 @@ impl Members {
             if losses.iter().any(|loss| loss.room_id.is_none()) {
                 (progress.timeline.epoch, progress.earlier_epochs) = (rand::random(), Vec::new());
             }
+            // An earlier version has stored it, and has seen to the losses that are over.
+            let is_sound = losses.iter().all(|loss| loss.room_id.is_some());
+            let outlived =
+                if is_sound { restored::newest_loss(&members.services.context) } else { 0 };
+            progress.last_loss.get_or_insert(outlived);
             let view = members.restored_view(progress, outbox, &policy);
             members.insert(Member::new(members.services.clone(), policy, create, view));
         }
@@ -305,6 +311,7 @@ impl Members {
     pub fn start(&self) {
         let (services, all) = (&self.services, self.all());
         all.iter().for_each(Member::start);
+        services.context.stop.spawn(self.clone().keep_outliving_losses());
         // One after another, since each takes a thread to read its rows.
         services.context.stop.spawn(async move {
             for member in all {
@@ -349,7 +356,10 @@ impl Members {
 
     fn begin_under(&self, policy: RoomWitnesses, beginning: Beginning) -> Member {
         // The timeline begins anew, so a client is told that it has missed what has passed meanwhile.
-        let progress = Progress::new(&beginning);
+        let (mut progress, loss) =
+            (Progress::new(&beginning), restored::newest_loss(&self.services.context));
+        (progress.last_loss, progress.is_restored) =
+            (Some(loss), loss > 0 && beginning.age.is_none());
         let Beginning { create, join, age, power_levels, sender, .. } = beginning;
         let recency = age.map(|age| Recency::proven(now().time, age)).unwrap_or_default();
         let outbox = vec![Outgoing::saved(join.clone(), sender.clone())];
@@ -365,6 +375,9 @@ impl Members {
         self.insert(member.clone());
         member.start();
         member.spawn(member.clone().count_owed());
+        if member.is_restored() {
+            member.spawn(restored::outlive_loss(member.clone()));
+        }
         member
     }
 
@@ -400,6 +413,11 @@ impl Members {
     /// Whether a membership of the room is stored, and waits for the settings to name witnesses.
     pub fn is_suspended(&self, room_id: &RoomId) -> bool {
         self.suspended.lock().contains_key(room_id)
+    }
+
+    /// The rooms of all such memberships.
+    pub fn suspended(&self) -> Vec<RoomId> {
+        self.suspended.lock().keys().cloned().collect()
     }
 
     /// The membership of a room, also one that has ended.

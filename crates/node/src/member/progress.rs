@@ -109,6 +109,12 @@ pub(super) struct Progress {
     pub outdates_state_files: bool,
     #[serde(default)]
     pub own: OwnTips,
+    /// The server's [newest loss](super::restored::newest_loss) that this membership knows of.
+    #[serde(default)]
+    pub last_loss: Option<u64>,
+    /// Whether the witnesses have yet to confirm the heads since that loss.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -173,6 +179,8 @@ impl Progress {
             has_erased: false,
             outdates_state_files: false,
             own: OwnTips::default(),
+            last_loss: None,
+            is_restored: false,
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }

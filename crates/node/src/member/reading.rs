@@ -71,8 +71,9 @@ impl Member {
 
     /// Waits until the snapshot is another than when this was called.
     pub fn until_moved(&self) -> impl Future<Output = ()> + use<> {
-        let (member, seen) = (self.clone(), self.snapshot());
-        async move { member.until(|view| (view.snapshot() != seen).then_some(())).await }
+        let look = |view: &View| (view.snapshot(), view.progress.is_restored);
+        let (member, seen) = (self.clone(), look(&self.view.borrow()));
+        async move { member.until(|view| (look(view) != seen).then_some(())).await }
     }
 
     /// Waits a little for the feed to bring what a user has sent since this server's join.

@@ -77,6 +77,7 @@ pub(super) async fn known_keys(
     State(server): State<Arc<Server>>,
     Query(Scope { room_id }): Query<Scope>,
 ) -> Result<impl IntoResponse, MatrixError> {
+    super::require_records(&server)?;
     let keys = match room_id {
         Some(room_id) => match server.members.in_charge(&room_id) {
             Some(member) => member.keys().event_keys(),

@@ -133,6 +133,7 @@ impl Place {
                 room.wait_briefly_until_serving().await;
             }
             server.joins.require_not_resolved_away(room_id).await?;
+            server.joins.require_not_returning(room_id).await?;
         }
         // Parked events first: one leaves there only after it has entered its room.
         let parked = self.is_present().then(|| parked_in(server, room_id));

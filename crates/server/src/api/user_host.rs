@@ -52,8 +52,26 @@ impl roomstate_users::Host for UserHost {
     }
 
     fn member_rooms(&self) -> Vec<RoomId> {
-        let members = self.server().into_iter().flat_map(|it| it.members.all());
-        members.filter(Member::is_in_charge).map(|it| it.room_id().clone()).collect()
+        let Ok(server) = self.server() else { return Vec::new() };
+        let members = server.members.all().into_iter().filter(Member::is_in_charge);
+        members.map(|it| it.room_id().clone()).chain(server.members.suspended()).collect()
+    }
+
+    fn is_suspended(&self, room_id: &RoomId) -> bool {
+        self.server().is_ok_and(|it| it.members.is_suspended(room_id))
+    }
+
+    fn unfinished_joins(&self, user: &str) -> Vec<RoomId> {
+        self.server().map(|it| it.joins.unfinished_by(user)).unwrap_or_default()
+    }
+
+    fn awaits_join(
+        &self,
+        room_id: RoomId,
+        user: String,
+    ) -> BoxFuture<'static, Result<bool, JobError>> {
+        let server = self.server();
+        async move { server?.joins.is_pending_for(&room_id, &user).await }.boxed()
     }
 
     fn basis_of(&self, room_id: &RoomId) -> JoinBasis {

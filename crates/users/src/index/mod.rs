@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use roomstate_event::RoomId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_matrix::Invite;
 use roomstate_node::{JobError, Records};
 use tokio::sync::watch;
@@ -18,7 +18,7 @@ pub use self::entry::Membership;
 use self::step::Step;
 use self::tables::Clock;
 use crate::extent::Extent;
-use crate::host::Status;
+use crate::host::{Status, reason_of};
 use crate::mark::{Mark, OwnEntries};
 use crate::token::StreamToken;
 
@@ -29,6 +29,7 @@ const RECENT_MARKS: usize = 16;
 pub(crate) enum Change {
     Measured { room_id: RoomId, extent: Extent, status: Status, own: OwnEntries },
     Unavailable { room_id: RoomId, reason: String, is_skipped: bool },
+    Unheard(Vec<RoomId>),
     Gone(RoomId),
     Invites { open: Vec<Invite>, joining: BTreeSet<RoomId> },
     Declined { user: String, room_id: RoomId },
@@ -45,6 +46,19 @@ pub struct UserRoom {
 }
 
 impl UserRoom {
+    /// A room that the user has joined, and of which the index does not know that yet.
+    pub(crate) fn unavailable(room_id: RoomId, failure: JobError) -> Self {
+        let status = Status { unavailable: Some(reason_of(failure)), ..Status::default() };
+        let mark =
+            Mark { serial: 0, number: 0, extent: Extent::default(), status, is_skipped: true };
+        let held = Some((Membership::Join, EventId::from_bytes([0; 32])));
+        Self { room_id, entry: Entry { held, ..Entry::default() }, mark: Some(mark.into()) }
+    }
+
+    pub(crate) fn is_joined(&self) -> bool {
+        self.membership() == Membership::Join
+    }
+
     /// The user's membership.
     pub fn membership(&self) -> Membership {
         self.entry.membership()
@@ -132,7 +146,10 @@ impl Index {
         };
         let rooms = memory.rooms_by_user.get(user).into_iter().flatten().filter(has_news);
         let Clock { run, serial } = memory.clock;
-        (StreamToken { run, serial }, rooms.map(|(id, it)| memory.user_room(id, it)).collect())
+        (
+            StreamToken { run, serial, follows_loss: false },
+            rooms.map(|(id, it)| memory.user_room(id, it)).collect(),
+        )
     }
 
     pub fn rooms_of(&self, user: &str) -> Vec<UserRoom> {

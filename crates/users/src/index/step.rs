@@ -39,6 +39,9 @@ impl Step {
         match change {
             Change::Measured { room_id, extent, status, own } => {
                 self.set_own(memory, &room_id, own);
+                if self.last_mark(memory, &room_id).is_some_and(|it| it.is_skipped) {
+                    self.repeat_invites(memory, &room_id);
+                }
                 if memory.users_by_room.contains_key(&room_id)
                     || self.entries.keys().any(|key| key.1 == room_id)
                 {
@@ -54,6 +57,13 @@ impl Step {
                         room_id,
                         (last.extent, status, is_skipped || last.is_skipped),
                     );
+                }
+            }
+            Change::Unheard(rooms) => {
+                for room_id in rooms {
+                    let Some(last) = self.last_mark(memory, &room_id) else { continue };
+                    let status = Status { caught_up: false, ..last.status };
+                    self.mark(memory, room_id, (last.extent, status, last.is_skipped));
                 }
             }
             Change::Gone(room_id) => {
@@ -89,6 +99,11 @@ impl Step {
 
     fn set_own(&mut self, memory: &Memory, room_id: &RoomId, own: OwnEntries) {
         for (user, own) in own {
+            let is_listed = memory.entry(&user, room_id).is_some()
+                || self.entries.contains_key(&(user.clone(), room_id.clone()));
+            if own.is_none() && !is_listed {
+                continue;
+            }
             let before =
                 memory.entry(&user, room_id).filter(|it| it.has_acted).and_then(|it| it.held);
             let key = (user, room_id.clone());
@@ -100,6 +115,17 @@ impl Step {
             }
             let serial = self.serial;
             self.entry(memory, key).set_held(own, serial);
+        }
+    }
+
+    /// The invites in a room's state could not be given while that room was skipped.
+    fn repeat_invites(&mut self, memory: &Memory, room_id: &RoomId) {
+        for user in memory.users_by_room.get(room_id).into_iter().flatten() {
+            let is_due = |it: &Entry| it.membership() == Membership::Invite && it.invite.is_none();
+            if memory.entry(user, room_id).is_some_and(is_due) {
+                let serial = self.serial;
+                self.entry(memory, (user.clone(), room_id.clone())).changed = serial;
+            }
         }
     }
 

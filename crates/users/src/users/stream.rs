@@ -11,10 +11,11 @@ use roomstate_node::JobError;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Users;
+use super::place::Doubt;
 use crate::allowance::Allowance;
 use crate::events::read_entries;
-use crate::following::{Following, reason_of};
-use crate::host::Status;
+use crate::following::Following;
+use crate::host::{Status, reason_of};
 use crate::index::{Change, Index, Membership, UserRoom};
 use crate::mark::Mark;
 use crate::span::{Span, SpanOptions};
@@ -79,20 +80,29 @@ impl Users {
         let index = &following.index;
         let mut since = token
             .map_or(Since::Start, |it| index.serial_of(it).map_or(Since::Unknown, Since::Serial));
+        let follows_loss = since == Since::Unknown || token.is_some_and(|it| it.follows_loss);
         self.settle_rooms_of(following, user, since).await;
+        let unlisted = match since {
+            Since::Serial(_) => Vec::new(),
+            _ => self.unlisted_rooms(user).await?,
+        };
         let (mut changes, mut failures) = (index.watch(user), 0);
         loop {
             changes.mark_unchanged();
             let turn = self.turn_of(user).await?;
             let (next, mut rooms) =
                 index.changed_since(user, since.serial().filter(|_| !options.whole_state));
+            let next = StreamToken { follows_loss, ..next };
+            for room in &unlisted {
+                if !rooms.iter().any(|it| it.room_id == room.room_id) {
+                    rooms.push(room.clone());
+                }
+            }
             rooms.retain(&wanted);
             let allowance = Allowance::new(options.max_bytes);
-            let reads = Vec::from_iter(
-                rooms
-                    .iter()
-                    .map(|it| self.read_or_skip(index, user, it, since, (options, &allowance))),
-            );
+            let reads = Vec::from_iter(rooms.iter().map(|it| {
+                self.read_or_skip(index, user, it, (since, follows_loss), (options, &allowance))
+            }));
             let outcomes: Vec<_> = stream::iter(reads).buffered(ROOMS_READ_AT_ONCE).collect().await;
             drop(turn);
             let Some(rooms) = outcomes.into_iter().collect::<Result<Option<Vec<_>>, _>>()? else {
@@ -122,7 +132,25 @@ impl Users {
             Since::Serial(_) => following.index.room_ids_of(user),
             _ => following.room_ids(),
         };
-        let _ = timeout(PATIENCE, join_all(rooms.iter().map(|it| following.settle(it)))).await;
+        let rooms = following.worth_settling(rooms);
+        let settling = rooms.iter().map(|it| following.settle_for(it, Some(user)));
+        let _ = timeout(PATIENCE, join_all(settling)).await;
+    }
+
+    /// A first answer is a list of the user's rooms. So it names those that the index lacks as unavailable.
+    async fn unlisted_rooms(&self, user: &str) -> Result<Vec<UserRoom>, JobError> {
+        let mut rooms = Vec::new();
+        for (room_id, doubt) in self.doubts(user).await? {
+            match doubt {
+                Doubt::Behind { is_join: true, failure } => {
+                    rooms.push(UserRoom::unavailable(room_id, failure));
+                }
+                Doubt::MayHaveLost(refusal) => return Err(refusal),
+                // The stream gives the room once it is here. It could not take back one that never comes.
+                Doubt::Joining | Doubt::Behind { .. } | Doubt::Unproven => {}
+            }
+        }
+        Ok(rooms)
     }
 
     /// A room's news, if it has any. One room that cannot be read must not hold up the others, so it is
@@ -132,7 +160,7 @@ impl Users {
         index: &Index,
         user: &str,
         room: &UserRoom,
-        since: Since,
+        since: (Since, bool),
         options: (&SpanOptions, &Allowance),
     ) -> Result<Option<Option<RoomNews>>, JobError> {
         match self.read(index, user, room, since, options).await {
@@ -156,7 +184,7 @@ impl Users {
             return Ok(false);
         }
         let following = self.following().await?;
-        following.settle(&room.room_id).await;
+        let _ = following.settle(&room.room_id).await;
         Ok(!is_members(following.index.latest_mark(&room.room_id)))
     }
 
@@ -165,7 +193,7 @@ impl Users {
         index: &Index,
         user: &str,
         room @ UserRoom { room_id, entry, mark }: &UserRoom,
-        since: Since,
+        (since, follows_loss): (Since, bool),
         wishes @ (options, allowance): (&SpanOptions, &Allowance),
     ) -> Result<Option<RoomNews>, JobError> {
         let (membership, is_new) = (entry.membership(), Some(entry.changed) > since.serial());
@@ -183,12 +211,9 @@ impl Users {
         let known_status = earlier.as_ref().filter(|_| !options.whole_state).map(|it| &it.status);
         news.status = room.status().filter(|&it| known_status != Some(it)).cloned();
         let earlier = earlier.filter(|it| !it.is_skipped);
-        let has_had_events = match since {
-            Since::Serial(serial) => {
-                entry.stays > 1 || entry.has_been_joined() && entry.joined <= serial
-            }
-            _ => since == Since::Unknown,
-        };
+        let has_stayed =
+            |serial| entry.stays > 1 || entry.has_been_joined() && entry.joined <= serial;
+        let has_had_events = follows_loss || since.serial().is_some_and(has_stayed);
         match (membership, mark.as_ref().filter(|it| !it.is_skipped)) {
             (Membership::Join, Some(mark)) => {
                 let source = self.sources.of(room_id)?;
@@ -205,6 +230,9 @@ impl Users {
                         span
                     }
                     _ => {
+                        if earlier.is_none() || options.whole_state {
+                            source.require_in_reach().await?;
+                        }
                         let extents =
                             (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
                         let mut span = Span::read(&source, extents, wishes, Some(user)).await?;
@@ -215,7 +243,10 @@ impl Users {
                 news.span = Some(span).filter(|it| !it.is_empty());
             }
             (Membership::Join, None) => {}
-            (Membership::Invite, mark) => news.preview = self.preview(user, room, mark).await?,
+            (Membership::Invite, mark) => match self.preview(room, mark).await? {
+                Some(preview) => news.preview = preview,
+                None => return Ok(None),
+            },
             _ if !is_new => return Ok(None),
             (_, Some(mark)) if entry.shown().1.is_some() => {
                 let has_news = Some(entry.left.unwrap_or_default()) > since.serial();
@@ -275,18 +306,18 @@ impl Users {
         Ok(span)
     }
 
+    /// An invite in a room that is skipped has none. It is given once that room can be read.
     async fn preview(
         &self,
-        user: &str,
         UserRoom { room_id, entry, .. }: &UserRoom,
         mark: Option<&Arc<Mark>>,
-    ) -> Result<Vec<Stripped>, JobError> {
+    ) -> Result<Option<Vec<Stripped>>, JobError> {
         match (&entry.invite, entry.held.filter(|_| mark.is_some())) {
-            (Some(invite), _) => Ok(invite.preview()),
+            (Some(invite), _) => Ok(Some(invite.preview())),
             (None, Some((_, invite))) => {
-                self.sources.of(room_id)?.run(move |view| view.preview(invite)).await
+                self.sources.of(room_id)?.run(move |view| view.preview(invite)).await.map(Some)
             }
-            (None, None) => Ok(Vec::from_iter(Stripped::invite(user, user))),
+            (None, None) => Ok(None),
         }
     }
 }

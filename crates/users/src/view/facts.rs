@@ -88,6 +88,10 @@ pub(crate) trait View: Send {
     /// The part of an extent that ends with one of its events.
     async fn up_to(&mut self, extent: &Extent, last: EventId) -> Result<Extent>;
 
+    /// Those of some events that are not beyond a former member's extent. Events arrive in any order, so
+    /// only ancestry can tell.
+    async fn within(&mut self, extent: &Extent, ids: Vec<EventId>) -> Result<BTreeSet<EventId>>;
+
     /// Where to go on after an earlier extent, which a `former` membership may have measured: an extent that
     /// fits, and the positions before its end that are new all the same.
     fn resume(

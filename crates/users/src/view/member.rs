@@ -13,7 +13,9 @@ use roomstate_node::JobError;
 use roomstate_node::member::{Member, MemberError, Snapshot, StoredEvent};
 use roomstate_node::rooms::membership_of;
 use roomstate_node::timeline::{Timeline, Token};
+use roomstate_protocol::Timers;
 use roomstate_room::Membership;
+use tokio::time::timeout;
 
 use super::facts::{Found, Hole, Key, Part, Result, Slice, Step, View, key_of, member_key};
 use super::proofs::Proofs;
@@ -92,7 +94,14 @@ impl<'a> MemberView<'a> {
     /// The entries in a range, unless it must be asked for in halves.
     async fn range(&self, extent: &Extent, range: chunk::Range) -> Result<Option<Vec<Pdu>>> {
         let (fed, at, hash) = state_of(extent)?;
-        let chunk = self.member.chunks_patiently(&at, hash, &[range]).await?.pop().flatten();
+        let mut chunks = match self.member.chunks(&at, hash, &[range]).await {
+            Ok(chunks) => chunks,
+            Err(_) => {
+                self.require_in_reach().await?;
+                self.member.chunks_patiently(&at, hash, &[range]).await?
+            }
+        };
+        let chunk = chunks.pop().flatten();
         let Some(mut events) = chunk.map(|it| it.events) else { return Ok(None) };
         if let Some((key, join)) = self.pending_join(fed).await?
             && range.contains(chunk::Range::entry(&key.0, &key.1).path())
@@ -101,6 +110,27 @@ impl<'a> MemberView<'a> {
             events.push(join);
         }
         Ok(Some(events))
+    }
+
+    /// Our users among all members, if one request gives those.
+    async fn own_users(&self, extent: &Extent) -> Option<Vec<String>> {
+        let (fed, at, hash) = state_of(extent).ok()?;
+        let [_, members] = chunk::Range::cover(fed.entries)[..] else { return None };
+        let chunk = self.member.chunks(&at, hash, &[members]).await.ok()?.pop()??;
+        let users = chunk.events.iter().filter_map(Pdu::state_key);
+        Some(users.filter(|it| is_user_of(self.member.own_name(), it)).map(Into::into).collect())
+    }
+
+    /// Refuses unless a resident proves something soon.
+    pub async fn require_in_reach(&self) -> Result<()> {
+        let Snapshot { heads, state_hash, .. } =
+            self.member.snapshot().ok_or(MemberError::Resident)?;
+        let (at, hash) = (At::heads(heads), state_hash.parse().map_err(JobError::internal)?);
+        let create = [("m.room.create".into(), String::new())];
+        let asking = self.member.proven_entries(&at, hash, &create);
+        let silence = |_| JobError::unavailable("no resident has answered");
+        timeout(Timers::DEFAULT.feed.member_stale, asking).await.map_err(silence)??;
+        Ok(())
     }
 
     /// Erases what is redacted, since a resident may lack a redaction or ignore it.
@@ -134,17 +164,8 @@ impl<'a> MemberView<'a> {
         self.found(events.into_iter().map(|(event, at)| (event.pdu, at)).collect()).await
     }
 
-    /// Those of some events that are not beyond a former member's extent. A timeline is not in the
-    /// order of the room's history, so positions cannot tell.
-    async fn within(&self, extent: &Extent, ids: Vec<EventId>) -> Result<BTreeSet<EventId>> {
-        match state_of(extent)?.0 {
-            fed if fed.ends_at_heads => Ok(self.member.ancestors_among(&ids, &fed.heads).await?),
-            _ => Ok(ids.into_iter().collect()),
-        }
-    }
-
     /// The newest events on each branch, once those at some positions are taken away.
-    async fn branches_before(&self, extent: &Extent, given: Range<usize>) -> Result<Vec<Link>> {
+    async fn branches_before(&mut self, extent: &Extent, given: Range<usize>) -> Result<Vec<Link>> {
         let (fed, _, _) = state_of(extent)?;
         let (mut links, mut passed) = (BTreeSet::new(), HashSet::new());
         let (oldest, mut end) = (self.first_position(), given.end);
@@ -204,6 +225,12 @@ impl View for MemberView<'_> {
     }
 
     fn require_ready(&self) -> Result<()> {
+        if self.member.is_restored() {
+            return Err(JobError::unavailable(
+                "this server has lost data, and the witnesses of a room have yet to confirm its membership: \
+                 wait for them, or forget that join",
+            ));
+        }
         self.member.is_in_charge().then_some(()).ok_or_else(|| MemberError::Resident.into())
     }
 
@@ -213,6 +240,7 @@ impl View for MemberView<'_> {
         earlier: Option<&Extent>,
         mut users: BTreeSet<String>,
     ) -> Result<(Extent, BTreeSet<String>)> {
+        self.require_ready()?;
         let Snapshot { epoch, positions, heads, state_hash, entries, pending_join, has_gap } =
             self.member.snapshot().ok_or(MemberError::Resident)?;
         let earlier = earlier.filter(|it| self.fits(it));
@@ -228,29 +256,28 @@ impl View for MemberView<'_> {
         let is_own = |key: &Key| key.0 == MEMBER && is_user_of(self.member.own_name(), &key.1);
         let (named, has_holes) = self.keys_at(earlier.map_or(0, |it| it.end)..end, is_own).await?;
         users.extend(named.into_iter().map(|it| it.1));
-        if has_holes {
+        if has_holes || has_gap {
             users.extend(self.member.users_with_joins().await?);
         }
-        let may_lack_users = has_holes || before.is_some_and(|it| it.may_lack_users);
+        let had_all_users = !has_holes && before.is_some_and(|it| it.has_all_users);
         let fed = FedState {
             heads,
             state_hash,
             entries,
             pending_join,
             has_gap,
-            ends_at_heads: false,
-            may_lack_users,
+            has_all_users: had_all_users,
         };
-        Ok((
-            Extent {
-                end,
-                print: epoch,
-                is_narrowed: true,
-                fed: Some(fed.into()),
-                ..Extent::default()
-            },
-            users,
-        ))
+        let fed = Some(fed.into());
+        let mut extent = Extent { end, print: epoch, is_narrowed: true, fed, ..Extent::default() };
+        // Our users may have been in the room since before the timeline.
+        if (has_holes || before.is_none())
+            && let Some(own) = self.own_users(&extent).await
+        {
+            users.extend(own);
+            extent.fed.iter_mut().for_each(|it| it.has_all_users = true);
+        }
+        Ok((extent, users))
     }
 
     async fn up_to(&mut self, extent: &Extent, last: EventId) -> Result<Extent> {
@@ -263,15 +290,15 @@ impl View for MemberView<'_> {
         let stored = self.member.stored_event(last).await?.filter(|it| !it.is_backfilled);
         let end = stored.map_or(extent.end, |it| extent.end.min(it.position as usize + 1));
         let (state_hash, entries) = (finding.state_hash.to_string(), finding.entries);
-        let fed = FedState {
-            heads: vec![last],
-            state_hash,
-            entries,
-            pending_join: None,
-            ends_at_heads: true,
-            ..*fed
-        };
-        Ok(Extent { end, fed: Some(fed.into()), ..extent.clone() })
+        let fed = FedState { heads: vec![last], state_hash, entries, pending_join: None, ..*fed };
+        Ok(Extent { end, ends_at_heads: true, fed: Some(fed.into()), ..extent.clone() })
+    }
+
+    async fn within(&mut self, extent: &Extent, ids: Vec<EventId>) -> Result<BTreeSet<EventId>> {
+        match extent.ends_at_heads {
+            true => Ok(self.member.ancestors_among(&ids, &state_of(extent)?.0.heads).await?),
+            false => Ok(ids.into_iter().collect()),
+        }
     }
 
     fn resume(

@@ -4,6 +4,7 @@
 
 mod facts;
 mod member;
+mod past;
 mod proofs;
 mod resident;
 
@@ -74,6 +75,16 @@ impl Source {
     /// The membership that this server had before it became a resident.
     pub fn former(&self) -> Option<Member> {
         if let Self::Resident(_, former) = self { former.clone() } else { None }
+    }
+
+    /// Refuses soon if this is a member whose residents are silent.
+    pub async fn require_in_reach(&self) -> Result<(), JobError> {
+        match self {
+            Self::Member(member, proofs) => {
+                MemberView::new(member, proofs).require_in_reach().await
+            }
+            Self::Resident(..) => Ok(()),
+        }
     }
 
     /// Does some work with the room's view. A resident's view never waits, so there it is one job.

@@ -13,6 +13,7 @@ use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::{Membership, Position, StateId};
 
 use super::facts::{Found, Hole, Key, Part, Result, Slice, Step, View};
+use super::past::Past;
 use crate::audience::{Audience, HISTORY_VISIBILITY};
 use crate::extent::Extent;
 use crate::token::PageToken;
@@ -27,11 +28,12 @@ pub(super) struct ResidentView<'a> {
     room: &'a mut LiveRoom,
     /// The heads that were last asked about, and their state.
     resolved: Option<(Vec<usize>, StateId)>,
+    past: Option<Past>,
 }
 
 impl<'a> ResidentView<'a> {
     pub fn new(room: &'a mut LiveRoom) -> Self {
-        Self { room, resolved: None }
+        Self { room, resolved: None, past: None }
     }
 
     fn state(&mut self, extent: &Extent) -> Result<StateId> {
@@ -47,6 +49,15 @@ impl<'a> ResidentView<'a> {
 
     fn entry(&mut self, state: StateId, event_type: &str, key: &str) -> Option<Position> {
         self.room.get(state, event_type, key).and_then(|id| self.room.position(&id))
+    }
+
+    fn has(&mut self, extent: &Extent, event: Position) -> bool {
+        let (&[removal], true) = (&extent.heads[..], extent.ends_at_heads) else {
+            return event.index() < extent.end;
+        };
+        let removal = Position::new(removal);
+        self.past.take_if(|it| it.removal != removal);
+        self.past.get_or_insert_with(|| Past::of(self.room, removal)).contains(self.room, event)
     }
 
     fn has_log(&self, end: usize, print: u32) -> bool {
@@ -179,9 +190,16 @@ impl View for ResidentView<'_> {
             heads: vec![last.index()],
             joined: 0,
             invited: 0,
+            ends_at_heads: true,
             fed: None,
             ..*extent
         })
+    }
+
+    async fn within(&mut self, extent: &Extent, ids: Vec<EventId>) -> Result<BTreeSet<EventId>> {
+        let is_within =
+            |id: &EventId| self.room.position(id).is_some_and(|it| self.has(extent, it));
+        Ok(ids.into_iter().filter(is_within).collect())
     }
 
     fn resume(
@@ -220,6 +238,9 @@ impl View for ResidentView<'_> {
         for event in judged.into_iter().filter(|it| it.is_shown) {
             let id = event.pdu.id();
             let position = self.room.position(&id).ok_or(JobError::Unresolved(id))?;
+            if !self.has(extent, position) {
+                continue;
+            }
             let mut found = self.found(event.pdu, position)?;
             found.lacks_content |= late.contains(&position);
             shown.push(found);
@@ -248,7 +269,7 @@ impl View for ResidentView<'_> {
     }
 
     async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>> {
-        let at = self.room.position(&id).filter(|it| it.index() < extent.end);
+        let at = self.room.position(&id).filter(|&it| self.has(extent, it));
         Ok(at.map(|it| self.room.sender_at(it).into()))
     }
 

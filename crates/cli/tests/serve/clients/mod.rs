@@ -9,6 +9,7 @@ mod privacy;
 mod rooms;
 mod site;
 mod syncing;
+mod troubled_rooms;
 mod writing;
 
 use std::collections::BTreeMap;

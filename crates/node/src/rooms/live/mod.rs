@@ -4,6 +4,7 @@ pub(super) mod door;
 mod epochs;
 mod shown;
 pub(super) mod untaken;
+mod waiting_joins;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::parents::Position;
-use roomstate_room::{Membership, Reach};
+use roomstate_room::{Membership, Reach, Restrictions};
 
 use super::Present;
 use super::revived_joins::entry_after;
@@ -26,25 +26,61 @@ impl Present<'_> {
         let (events, positions): (Vec<_>, Vec<_>) =
             events.filter_map(|it| Some((it, room.position(&it.id())?))).unzip();
         let forbidding = room.forbidding(view.state, &view.restrictions, &positions);
-        let (mut pairs, mut kicks) = (Vec::new(), HashMap::new());
+        let mut forbidden = Vec::new();
         for ((event, position), forbidding) in events.into_iter().zip(positions).zip(forbidding) {
             // A message may rest on a join that is not merged yet.
-            if forbidding.is_empty() || event.state_key().is_none() && self.check(event).is_ok() {
-                continue;
-            }
-            for entry in forbidding {
-                pairs.push([position, self.true_removal(entry)?]);
-                if let Entry::Vacant(unknown) = kicks.entry(entry) {
-                    unknown.insert(self.kicks_passed_over(entry)?);
-                }
-                pairs.extend(kicks[&entry].iter().map(|&kick| [position, kick]));
+            if !forbidding.is_empty() && (event.state_key().is_some() || self.check(event).is_err())
+            {
+                forbidden.extend(forbidding.into_iter().map(|entry| [position, entry]));
             }
         }
-        let mut is_shown = HashMap::new();
+        let shown = |&[event, _]: &[Position; 2]| (self.room.id_at(event), true);
+        let mut is_shown = HashMap::<_, _>::from_iter(forbidden.iter().map(shown));
+        let (mut pairs, mut kicks) = (Vec::new(), HashMap::new());
+        for [position, entry] in self.as_before_gaps(forbidden)? {
+            pairs.push([position, self.true_removal(entry)?]);
+            if let Entry::Vacant(unknown) = kicks.entry(entry) {
+                unknown.insert(self.kicks_passed_over(entry)?);
+            }
+            pairs.extend(kicks[&entry].iter().map(|&kick| [position, kick]));
+        }
         for ([event, _], precedes) in pairs.iter().zip(self.room.precede(&pairs)) {
             *is_shown.entry(self.room.id_at(*event)).or_insert(true) &= precedes;
         }
         Ok(is_shown)
+    }
+
+    /// Takes pairs of an event and an entry that forbids it. An entry from within a gap has no known ancestors,
+    /// and follows all that was here before. Such an event is instead paired with what forbade it then.
+    fn as_before_gaps(
+        &mut self,
+        mut open: Vec<[Position; 2]>,
+    ) -> Result<Vec<[Position; 2]>, JobError> {
+        let (room, mut settled) = (&mut *self.room, Vec::new());
+        let (mut by_gap, mut starts) = (BTreeMap::<_, BTreeSet<_>>::new(), HashMap::new());
+        loop {
+            for [event, entry] in open.drain(..) {
+                if event < entry && room.is_outlier_at(entry) {
+                    let last = || Position::FIRST.until(entry).rfind(|&it| !room.is_outlier_at(it));
+                    by_gap
+                        .entry(*starts.entry(entry).or_insert_with(last))
+                        .or_default()
+                        .insert(event);
+                } else {
+                    settled.push([event, entry]);
+                }
+            }
+            let Some((Some(last), events)) = by_gap.pop_last() else { return Ok(settled) };
+            let after = (last + 1).until(room.end()).find(|&it| !room.is_outlier_at(it));
+            let heads = after.into_iter().flat_map(|it| room.prev_events_at(it)).chain([last]);
+            let heads = BTreeSet::from_iter(heads.filter(|&it| !room.is_outlier_at(it)));
+            let heads = Vec::from_iter(heads.into_iter().map(|it| room.id_at(it)));
+            let (state, events) = (room.state_after(&heads)?, Vec::from_iter(events));
+            let forbidding = room.forbidding(state, &Restrictions::default(), &events);
+            for (event, entries) in events.into_iter().zip(forbidding) {
+                open.extend(entries.into_iter().map(|entry| [event, entry]));
+            }
+        }
     }
 
     /// Those of the soft-failed messages that only wait for the merge of an unban, a promotion or an

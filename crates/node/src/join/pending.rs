@@ -1,0 +1,58 @@
+//! Joins that another server has taken, and that this server's own copy of the room lacks.
+//!
+//! Such a user is in the room, whatever that copy says. It may be the copy from before a leave.
+
+use roomstate_event::RoomId;
+
+use super::{JoinStatus, Joins, Stage};
+use crate::rooms::remaining_without_us;
+use crate::{JobError, LiveRoom, Priority};
+
+impl Joins {
+    /// The refusal of a request that needs such a join.
+    pub fn still_fetching() -> JobError {
+        JobError::unavailable("this server has joined that room, and is still fetching it")
+    }
+
+    /// Whether a user's join of a room is taken, and neither a membership nor the room has it.
+    pub async fn is_pending_for(&self, room_id: &RoomId, user: &str) -> Result<bool, JobError> {
+        Ok(self.pending(room_id, |it| it.user == user).await?.is_some())
+    }
+
+    /// The rooms in which that may be so.
+    pub fn unfinished_by(&self, user: &str) -> Vec<RoomId> {
+        let own = self.all().into_iter().filter(|it| it.user == user).map(|it| it.room_id.clone());
+        own.filter(|it| self.unfinished(it).is_some()).collect()
+    }
+
+    /// Refuses while this server's copy of a room still has it out, although its new join is verified.
+    pub async fn require_not_returning(&self, room_id: &RoomId) -> Result<(), JobError> {
+        let pending = self.pending(room_id, |it| it.stage > Stage::Unverified).await?;
+        let Some(room) = pending.and(self.rooms.get(room_id)) else { return Ok(()) };
+        let remaining = room.run(Priority::Live, remaining_without_us).await?;
+        remaining.is_empty().then_some(()).ok_or_else(Self::still_fetching)
+    }
+
+    fn unfinished(&self, room_id: &RoomId) -> Option<JoinStatus> {
+        let join = self.get(room_id).ok().filter(|_| self.members.taking_part(room_id).is_none());
+        let stands = |it: &JoinStatus| it.error.is_none() && it.withdrawn.is_none();
+        join?.status().filter(|it| it.stage < Stage::Resident && stands(it))
+    }
+
+    async fn pending(
+        &self,
+        room_id: &RoomId,
+        matters: impl Fn(&JoinStatus) -> bool,
+    ) -> Result<Option<()>, JobError> {
+        let Some(join) = self.unfinished(room_id).filter(matters).map(|it| it.event_id) else {
+            return Ok(None);
+        };
+        if self.members.get(room_id).is_some_and(|it| it.join() == join) {
+            return Ok(None);
+        }
+        let room = self.rooms.get(room_id).filter(|it| it.summary().standing.is_serving());
+        let Some(room) = room else { return Ok(Some(())) };
+        let lacks = move |room: &mut LiveRoom| Ok(room.position(&join).is_none().then_some(()));
+        room.run(Priority::Live, lacks).await
+    }
+}
