@@ -181,6 +181,7 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [A new key under an old ID cut a server off](bugs/a-new-key-under-an-old-id-cut-a-server-off.md).
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
 - [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
 - [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).

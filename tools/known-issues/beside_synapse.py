@@ -418,6 +418,7 @@ def withdrawal_shows_a_banned_server_nothing():
     require(reply.status != 200, f"the banned server is told the topic {reply.status == 200 and reply.json['room'].get('topic')!r}")
 
 
+@must_hold
 def new_key_under_an_old_id_is_taken():
     """A Synapse in a room of A's gets a new key under the old key's ID, after the old one has expired. In the control the ID is new too."""
     with set_up():

@@ -232,11 +232,20 @@ impl Intake {
                 Some(key) if arrival.is_acknowledged || matches!(source, Source::Fetched(_)) => {
                     Awaits::Key(key)
                 }
+                Some(key) if keys.has_notaries() && self.holds_under_own_keys(source, &event) => {
+                    Awaits::Key(key)
+                }
                 _ => return Screened::Refused(error.into()),
             },
         };
         or_awaits.retain(|it| *it != awaits);
         Screened::Park(ParkedEvent { event, other_ids, awaits, or_awaits })
+    }
+
+    /// Whether our own sources have an event's key, which its room's notaries may then have yet to sign.
+    fn holds_under_own_keys(&self, source: &Source, event: &Pdu) -> bool {
+        let keys = self.rooms.context().keys.own_sources();
+        self.charge_for_signatures(source, &keys, event).is_ok() && keys.verify(event).is_ok()
     }
 
     fn is_pushed_by_remote(&self, source: &Source) -> bool {
