@@ -374,6 +374,14 @@ fn a_redaction_that_is_skipped_between_two_gaps_hides_its_target() {
 }
 
 #[test]
+fn a_message_in_the_wait_before_a_crossing_is_not_made_on_old_parents() {
+    let (node, source) = node_and_source(true);
+    source.make(Flaw::Purged);
+    let last = source.say_to(&node);
+    assert_eq!(say(&node, &source.room_id)["event"]["prev_events"], json!([last.id()]));
+}
+
+#[test]
 fn our_join_rule_that_the_source_never_got_is_merged_with_its_own() {
     let (node, source) = node_and_source(true);
     source.follow(&node);

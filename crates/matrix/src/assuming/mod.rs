@@ -12,7 +12,7 @@ use std::time::Duration;
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, now};
 use roomstate_node::join::Stage;
-use roomstate_node::rooms::{Claim, idle, is_stuck};
+use roomstate_node::rooms::{Claim, Sign, idle, is_stuck, note_sign};
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::hearing::Reply;
@@ -261,7 +261,10 @@ impl Round<'_> {
         grace: Duration,
     ) -> Result<bool, ClientError> {
         let RemoteHistory { matrix, room, holder } = self.history;
+        let source = holder.clone();
         let list = move |room: &mut LiveRoom| {
+            // What it had shown before may lie within the gap, and never resolve.
+            note_sign(room, &source, Sign::Extremities(tips.clone()))?;
             let has_followed = tips
                 .iter()
                 .all(|id| room.position(id).is_some_and(|it| room.verdict_at(it).is_ok()))

@@ -145,7 +145,7 @@ pub async fn until_sent(matrix: &Matrix, room: &RoomHandle, name: &ServerName) {
     let waiting = async {
         while matrix.is_follower(room, name) {
             let follower = name.clone();
-            let list = move |room: &mut LiveRoom| queue::owed_to(room, &follower);
+            let list = move |room: &mut LiveRoom| queue::on_their_way(room, &follower);
             let owed = room.run(Priority::Live, list).await.unwrap_or_default();
             newest = newest.or(owed.last().copied());
             if !newest.is_some_and(|id| owed.contains(&id)) {

@@ -80,6 +80,13 @@ impl Owed {
         self.entries.iter().map(|it| it.id)
     }
 
+    /// Those of them that the follower has not been seen to drop.
+    pub fn undropped(&self) -> impl Iterator<Item = EventId> {
+        let is_first_try =
+            |it: &&Entry| it.sendings <= u32::from(matches!(it.phase, Phase::Sent(_)));
+        self.entries.iter().filter(is_first_try).map(|it| it.id)
+    }
+
     pub fn given_up(&self) -> impl ExactSizeIterator<Item = EventId> {
         self.given_up.iter().copied()
     }

@@ -113,15 +113,21 @@ pub fn undelivered(room: &mut LiveRoom) -> Result<Vec<(ServerName, usize, usize)
 
 /// The events that some follower has yet to be sent, or to show.
 pub fn owed_to_followers(room: &mut LiveRoom) -> Result<BTreeSet<EventId>, JobError> {
-    let names = Vec::from_iter(roster(room)?.followers.keys().cloned());
-    let lists: Result<Vec<_>, _> = names.iter().map(|name| owed_to(room, name)).collect();
-    Ok(lists?.into_iter().flatten().collect())
+    let mut ids = BTreeSet::new();
+    for (name, follower) in roster(room)?.followers.clone() {
+        ids.extend(with_lists(room, |lists, _| Ok(Vec::from_iter(lists.of(&name).open())))?);
+        ids.extend(unread(room, &name, follower)?.into_iter().map(|it| room.id_at(it)));
+    }
+    Ok(ids)
 }
 
-/// The same for one follower, in order.
-pub(super) fn owed_to(room: &mut LiveRoom, name: &ServerName) -> Result<Vec<EventId>, JobError> {
+/// The events that are on their first way to a follower, in order.
+pub(super) fn on_their_way(
+    room: &mut LiveRoom,
+    name: &ServerName,
+) -> Result<Vec<EventId>, JobError> {
     let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(Vec::new()) };
-    let mut ids = with_lists(room, |lists, _| Ok(Vec::from_iter(lists.of(name).open())))?;
+    let mut ids = with_lists(room, |lists, _| Ok(Vec::from_iter(lists.of(name).undropped())))?;
     ids.extend(unread(room, name, follower)?.into_iter().map(|it| room.id_at(it)));
     Ok(ids)
 }

@@ -189,6 +189,9 @@ async fn take_extremities(
     }
     let (name, has_all) = (name.clone(), lacking.is_empty());
     let note = move |room: &mut LiveRoom| {
+        if has_all {
+            note_sign(room, &name, Sign::Extremities(Vec::new()))?;
+        }
         if has_all && room.has_gap_with(&name) {
             room.note_gap(&name, Vec::new())?;
         }
