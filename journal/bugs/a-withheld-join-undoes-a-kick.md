@@ -6,10 +6,14 @@
 
 **Cause.** By reading, the late join has a later position than the kick, and `revived_joins.rs` counts only kicks after the join.
 
-**Fix.** None. One was written, and both scenarios held: it counted every kick since the first join of the line, although the resolution had dropped it. But an honest change of profile wins over a kick too, if its user was invited again meanwhile.
+**Fix.** A join that a removal has not seen gives no rights if it cites a public join rule which its own parents had replaced. No honest server writes that.
+
+**What failed.** An earlier fix was written, and both scenarios held: it counted every kick since the first join of the line, although the resolution had dropped it. But an honest change of profile wins over a kick too, if its user was invited again meanwhile.
 So a join was excused while a user who had invited it since was still joined, and a tester showed that an honest server was shut out when that inviter left.
-It was undone with [the rule that it rested on](late-events-let-a-banned-server-read-on.md#what-was-tried). A rule for only those joins that cite an outdated join rule was not tried, and none has been shown to be impossible.
+It was undone with [the rule that it rested on](late-events-let-a-banned-server-read-on.md#what-was-tried).
 
-**Test.** The two scenarios with a kick in `tools/known-issues/resets.py`, which are expected to fail. `reading::a_change_of_profile_beside_a_kick_and_a_new_invite_counts` has the honest case.
+**Test.** The two scenarios with a withheld join in `tools/known-issues/resets.py`. `reading::a_change_of_profile_beside_a_kick_and_a_new_invite_counts` has the honest case.
 
-**Cost.** None.
+**Cost.** An old state may be recalled, once for each such join and removal.
+
+**Still open.** By reading, a withheld join needs no outdated rule in a restricted room.

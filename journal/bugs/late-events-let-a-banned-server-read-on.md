@@ -11,7 +11,7 @@
 **Cause.** The state is what Matrix's resolution prescribes. The rule for [revived joins](../../docs/protocol/access.md#joins-that-a-reset-brings-back) covers none of them: in the first case the ban has failed,
 in the second the join is new, and in the third the ban does not descend from the join.
 
-**Fix.** None. One was written for each case, and the scenario of each held. It was undone, because it shut out honest servers. The user shows as joined in each case, and can be banned.
+**Fix.** None, but for the third case where the join [cites an outdated join rule](a-withheld-join-undoes-a-kick.md). A wider one was written for each case, and the scenario of each held. It was undone, because it shut out honest servers. The user shows as joined in each case, and can be banned.
 That is less bad than an honest server which every state shows as joined, and whose acknowledged messages never arrive.
 
 ## What was tried
@@ -33,8 +33,8 @@ In the first, let the banned server be honest. Its two messages crossed the ban 
 A ban counts only if the resolution upholds it, so [promise 1](../../SECURITY.md#what-one-hostile-server-cannot-do) owes that server the room's events. The same goes for an ACL. Mending the tester's three cases one by one would leave this one.
 
 In the third, the leave loses because it is dated before the join. In a restricted room, where the join passes again after it, an honest server writes just that if its clock is set back between the two.
-Its user is then joined in every state, and nobody has removed that user. The scenario's join cites an outdated join rule instead. A rule for only such joins was not tried, and would leave restricted rooms open. Both arguments are by reading.
+Its user is then joined in every state, and nobody has removed that user. The scenario's join cites an outdated join rule instead. The rule for only such joins leaves restricted rooms open. Both arguments are by reading.
 
-**Test.** Four scenarios in `tools/known-issues/resets.py`, which are expected to fail. These tests in `reading.rs` have the honest cases, and fail with the undone fix:
+**Test.** Four scenarios in `tools/known-issues/resets.py`, of which that with the invite is expected to fail. These tests in `reading.rs` have the honest cases, and fail with the undone fix:
 `a_ban_by_a_moderator_whom_both_sides_demote_shuts_no_server_out`, `a_user_whose_kick_a_reset_has_undone_stays_when_its_inviter_leaves`,
 `an_acl_that_was_lifted_does_not_come_back_when_resets_drop_both` and `a_local_moderator_s_kick_that_its_ban_defeats_shuts_no_server_out`.

@@ -172,6 +172,73 @@ def synapse_gets_everything_across_outages_purges_and_withdrawals():
     eventually(100, check)
 
 
+def follow_into_forged_state():
+    def answer(path, _):
+        if "/make_leave/" in path:
+            return {"room_version": "12", "event": {"prev_events": [event_id(tip)]}}
+        if "/state_ids/" in path:
+            return {"pdu_ids": [*state.values()], "auth_chain_ids": []}
+        if unquote(path).endswith(f"/event/{event_id(forged)}"):
+            return {"pdus": [forged]}
+        return "/send/" in path and {"pdus": {"$taken": {}}}
+
+    with set_up():
+        server = following("A", source := Hostile()).start()
+        room, auth = room_with_moderator(server, source)
+        precious = server.say(room, "precious")
+        demoted = [server.send(room, "m.room.power_levels", {"users": {}}, state_key=""), auth[1]]
+        lost, state = [event_id(source.message(room, demoted[:1], demoted))], entries(server, room)
+        forged = source.event(room, "m.room.power_levels", {"users": {source.user: 50}}, lost, [demoted[0], state["m.room.member", server.user]],
+                              state_key="", depth=20, sender=server.user)
+        state |= {} if CONTROL else {("m.room.power_levels", ""): event_id(forged)}
+        tip, source.answer = source.event(room, "m.room.message", {}, lost, demoted, depth=21), answer
+        source.push(server, [tip])
+        await_state(server, room, event_id(tip))
+    return server, source, room, auth, precious, tip, forged
+
+
+def source_cannot_forge_our_user_s_power_levels():
+    """The state after a gap has power levels in the name of A's user, which A has never signed. In the control it is the true one."""
+    server, _, room, *_, forged = follow_into_forged_state()
+    require(event_id(forged) not in entries(server, room).values(), "A's state has the forged power levels")
+
+
+def waiting_redaction_hides_its_target():
+    """A moderator's redaction waits behind a gap that nobody crosses. In the control there is no gap."""
+    with set_up():
+        room, auth = room_with_moderator(server := Server("A").start(), other := Hostile())
+        lost = event_id(other.message(room, [secret := server.say(room, "secret")], auth))
+        require(other.push(server, [other.event(room, "m.room.redaction", {"redacts": secret}, [secret if CONTROL else lost], auth)]), "it is refused")
+    require(within(10, lambda: not content(server, room, secret)), "A holds the redaction, and still gives the words")
+
+
+@must_hold
+def withdrawal_shows_no_message_of_a_banned_server():
+    """Beyond a gap, A bans a server's only user. After the withdrawal that user speaks on an old parent. In the control nothing is withdrawn."""
+    with set_up():
+        room, auth = room_with_moderator(server := Server("A").start(), other := Hostile())
+        lost = other.message(room, [head := server.say(room)], auth)
+        other.push(server, [after := other.event(room, "m.room.message", {}, [event_id(lost)], auth, depth=20)])
+        assume(server, room, event_id(after), {"state": [*entries(server, room).values()]})
+        server.set_membership(room, other.user, "ban")
+        CONTROL or withdraw(server, room, event_id(after))
+        other.push(server, [spam := other.message(room, [head], auth, "spam")])
+    throughout(2, lambda: require(event_id(spam) not in {it["event_id"] for it in scrollback(server, room)}, "the banned user's message is shown"))
+
+
+def stuck_room_asks_the_newcomer_that_has_its_missing_event():
+    """A is stuck for a posted event whose parent was posted to B, which has never held the room and now joins. In the control A has both."""
+    with set_up():
+        start_together(host := Server("A"), newcomer := Server("B"))
+        room, auth = room_with_moderator(host, other := Hostile())
+        parent = other.message(room, [host.say(room)], auth)
+        require((host if CONTROL else newcomer).post([canonical(parent)]), "the parent is refused")
+        require(host.post([canonical(other.message(room, [event_id(parent)], auth))]), "the child is refused")
+        time.sleep(7)
+    join = {"user": newcomer.user, "via": [host.name], "until": "resident"}
+    require(within(30, lambda: newcomer.call(in_room(room, "join"), join).status == 200), "B cannot join, and A does not ask it for the parent")
+
+
 def require_backlog_to_arrive(**settings):
     with set_up():
         home, server, room = shared_room()
@@ -347,27 +414,8 @@ def stuck_server_vouches_for_no_banned_user():
 def forged_state_erases_nothing():
     """A demotes the moderator of its source. The source makes a gap, with forged power levels after it, and redacts a message of
     A's on a parent from before the demotion. The operator withdraws the assumption. In the control the state is the true one."""
-    def answer(path, _):
-        if "/make_leave/" in path:
-            return {"room_version": "12", "event": {"prev_events": [event_id(tip)]}}
-        if "/state_ids/" in path:
-            return {"pdu_ids": [*state.values()], "auth_chain_ids": []}
-        if unquote(path).endswith(f"/event/{event_id(forged)}"):
-            return {"pdus": [forged]}
-        return "/send/" in path and {"pdus": {"$taken": {}}}
-
     with set_up():
-        server = following("A", source := Hostile()).start()
-        room, auth = room_with_moderator(server, source)
-        precious = server.say(room, "precious")
-        demoted = [server.send(room, "m.room.power_levels", {"users": {}}, state_key=""), auth[1]]
-        lost, state = [event_id(source.message(room, demoted[:1], demoted))], entries(server, room)
-        forged = source.event(room, "m.room.power_levels", {"users": {source.user: 50}}, lost, [demoted[0], state["m.room.member", server.user]],
-                              state_key="", depth=20, sender=server.user)
-        state |= {} if CONTROL else {("m.room.power_levels", ""): event_id(forged)}
-        tip, source.answer = source.event(room, "m.room.message", {}, lost, demoted, depth=21), answer
-        source.push(server, [tip])
-        await_state(server, room, event_id(tip))
+        server, source, room, auth, precious, tip, _ = follow_into_forged_state()
         source.push(server, [redaction := source.event(room, "m.room.redaction", {"redacts": precious}, [precious], auth)])
         await_state(server, room, event_id(redaction))
         source.answer = lambda *_: None
@@ -564,4 +612,6 @@ run([event_sent_before_a_crossing_is_kept, gap_hides_no_earlier_messages, backlo
      auto_join_follows_a_corrected_upgrade, synapse_learns_that_its_invite_has_ended, refilled_replica_sends_what_was_queued,
      gap_is_crossed_although_one_user_was_kicked_in_it, synapse_is_sent_to_again_after_its_kick_has_failed,
      backlog_reaches_a_synapse_with_its_default_limits, event_sent_in_a_partition_outlasts_the_crossing,
+     source_cannot_forge_our_user_s_power_levels, waiting_redaction_hides_its_target, withdrawal_shows_no_message_of_a_banned_server,
+     stuck_room_asks_the_newcomer_that_has_its_missing_event,
      synapse_gets_everything_across_outages_purges_and_withdrawals, withdrawal_keeps_the_messages_between_two_gaps], seconds=240)

@@ -84,6 +84,11 @@ def acl_outlasts_its_moderator_s_demotion():
     outlasts_demotion(lambda it, moderator: it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator))
 
 
+def kick_outlasts_its_moderator_s_demotion():
+    """The moderator kicks that user. Only bans and ACLs are sent again after a demotion."""
+    outlasts_demotion(lambda it, moderator: it.server.set_membership(it.room, it.evil.user, "leave", sender=moderator))
+
+
 def withheld_invite_lets_nobody_in_after_a_ban():
     """The second user invites a third before it leaves, and that invite is the withheld parent of a message. It comes after the ban, and the
     third user joins. In the control the withheld parent is a message."""
@@ -103,6 +108,7 @@ def withheld_invite_lets_nobody_in_after_a_ban():
     it.require_shut_out()
 
 
+@must_hold
 def join_in_a_crowd_does_not_come_back_after_a_ban():
     """A third user is invited, joins and leaves on one of many branches, which the ban does not merge. A late message undoes that leave.
     In the control there are no other branches."""
@@ -144,15 +150,18 @@ def kick_outlasts(with_leave):
     it.require_shut_out()
 
 
+@must_hold
 def kick_outlasts_a_withheld_join():
     """The kicked user is joined again."""
     kick_outlasts(with_leave=False)
 
 
+@must_hold
 def kick_outlasts_a_withheld_join_and_a_leave():
     """The kicked user's leave takes the place of the kick, and the second user's revived join counts."""
     kick_outlasts(with_leave=True)
 
 
 run([ban_outlasts_its_moderator_s_demotion, acl_outlasts_its_moderator_s_demotion, withheld_invite_lets_nobody_in_after_a_ban,
+     kick_outlasts_its_moderator_s_demotion,
      join_in_a_crowd_does_not_come_back_after_a_ban, kick_outlasts_a_withheld_join, kick_outlasts_a_withheld_join_and_a_leave], seconds=120)

@@ -92,11 +92,11 @@ async fn take_in(
     request @ Signed { origin, is_roomstate, .. }: &Signed,
     events: Vec<Pdu>,
 ) -> Result<Results, MatrixError> {
-    // The sender's own join may reach us after its first event, so only the ACL is asked.
+    // The sender's own join may reach us after its first event, so it need not be in the room.
     let sender = origin.clone();
     let allowed = room
         .run_as(request.sender(), Priority::Live, move |it: &mut LiveRoom| {
-            it.present().check_acl(&sender)
+            it.present().check_not_shut_out(&sender)
         })
         .await;
     if let Err(error) = final_outcome(allowed.map_err(Into::into))? {

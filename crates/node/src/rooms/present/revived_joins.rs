@@ -5,6 +5,9 @@
 //! its server descends from it, and its user was not joined then. A revived join gives no rights.
 //! If the room has been public since, and the user was joined when it was closed, a moderator has seen it.
 //!
+//! A join that the removal has not seen counts as revived too if it is *outdated*: it cites a public join
+//! rule that its own parents had replaced. No honest server writes that, and only that lets it win the merge.
+//!
 //! This needs only the log, so it holds after a restart and on a server that comes later.
 
 use std::collections::HashMap;
@@ -15,7 +18,7 @@ use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
 
-use super::access::is_public;
+use super::access::{JOIN_RULES, is_public};
 use super::late_removals::ancestors_from;
 use super::overruled::Overruled;
 use super::{Present, PresentMemory, View, catching_up};
@@ -63,10 +66,12 @@ impl RevivedJoins {
                 newest.flat_map(|it| line(room, it).take_while(|&it| !is_join(room, it)));
             removals.extend(since_join.filter(|&it| is_forced(room, it)));
             let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
-            let kicks = self.kicks_of(room, room.sender_at(join)).into_iter();
+            let kicks = self.kicks_of(room, room.sender_at(join));
+            let (earlier, later) = kicks.split_at(kicks.partition_point(|&it| it < join));
             let (of_join, of_others): (Vec<Position>, Vec<_>) =
-                kicks.filter(|&it| it > join).partition(|&it| room.replaced_at(it) == Some(join));
-            for kick in of_others.into_iter().take(MAX_REMOVALS) {
+                later.iter().partition(|&&it| room.replaced_at(it) == Some(join));
+            let earlier = earlier.iter().rev().copied().take(MAX_REMOVALS);
+            for kick in of_others.into_iter().take(MAX_REMOVALS).chain(earlier) {
                 let is_revived = self.find(room, join, &[kick])?.is_some();
                 if is_revived && !self.overruled.contains(room, view, kick) {
                     removals.push(kick);
@@ -194,17 +199,43 @@ fn revived_after(
 ) -> Result<Option<Revived>, JobError> {
     // A change of profile is no better than the join that it builds on.
     let first = line(room, join).take_while(|&it| is_join(room, it)).last().unwrap_or(join);
-    if first > removal {
+    let is_withheld = is_outdated_beside(room, join, removal)?;
+    if first > removal && !is_withheld {
         return Ok(None);
     }
     let entry_then = entry_after(room, removal, join)?;
-    let holds = entry_then.is_some_and(|it| is_join(room, it) || had_to_fail(room, it, join));
-    if holds || !descends(room, removal, first) {
+    let holds = entry_then
+        .is_some_and(|it| is_join(room, it) || !is_withheld && had_to_fail(room, it, join));
+    if holds || !is_withheld && !descends(room, removal, first) {
         return Ok(None);
     }
     let closing = closing.filter(|&it| descends(room, it, removal));
     let at_closing = closing.map(|it| entry_after(room, it, join)).transpose()?.flatten();
     Ok((!at_closing.is_some_and(|it| is_join(room, it))).then_some(Revived { entry_then }))
+}
+
+/// Whether a join, or one whose profile it changes, is outdated, and neither precedes nor follows a removal.
+fn is_outdated_beside(
+    room: &mut Room<Database>,
+    join: Position,
+    removal: Position,
+) -> Result<bool, JobError> {
+    let joins = line(room, join).take_while(|&it| is_join(room, it));
+    for join in Vec::from_iter(joins.filter(|&it| !room.is_assumed_at(it))) {
+        let Some(cited) = room.cited_at(join, (JOIN_RULES, "")) else { continue };
+        if !is_public(&room.event_at(cited)?)
+            || descends(room, join, removal)
+            || descends(room, removal, join)
+        {
+            continue;
+        }
+        let before = room.state_before(&room.id_at(join))?;
+        let rule = room.get(before, JOIN_RULES, "").and_then(|id| room.position(&id));
+        if !is_public(&room.event_at(rule.unwrap_or(cited))?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The membership of a join's user in the state after an event.
