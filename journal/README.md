@@ -182,7 +182,13 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 [the page of limits](../docs/limits.md).
 
 - [A new key under an old ID cut a server off](bugs/a-new-key-under-an-old-id-cut-a-server-off.md).
+- [A client could not get rid of another server's invite](bugs/a-client-could-not-get-rid-of-an-invite.md).
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
+- [A new account inherited the rooms of a lost one](bugs/a-new-account-inherited-a-lost-one-s-rooms.md).
+- [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).
+- [After one unusual join, the small certificate held a whole chain of memberships](bugs/a-small-certificate-held-a-whole-chain.md).
+- [On a member that had left, a local user's invite never ended](bugs/an-invite-never-ended-on-a-server-that-had-left.md).
+- [A few filtered pages stopped a room for everybody](bugs/filtered-pages-stopped-a-room.md).
 - [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
 - [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).
 - [A large file with its newest events first got 429 for ever](bugs/a-large-file-with-its-newest-events-first-got-429-for-ever.md).
@@ -226,6 +232,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A paused peer vanished from the list of peers](bugs/a-paused-peer-vanished-from-the-list.md).
 - [The inspector stayed green while its server was paused](bugs/the-inspector-stayed-green-beside-a-paused-server.md).
 - [A later change of the power levels was named as the cause of a reset](bugs/a-later-change-of-levels-was-blamed.md).
+- [One user's unread syncs took gigabytes](bugs/unread-syncs-took-gigabytes.md).
 - [`verify` did not name emptied signatures as unchecked](bugs/verify-did-not-name-emptied-signatures.md).
 - [`--unverified` still used a database's keys](bugs/unverified-still-used-a-database-s-keys.md).
 - [An invite that was declined out of band was a wrong verdict](bugs/a-declined-invite-was-a-wrong-verdict.md).

@@ -192,6 +192,7 @@ def other_room_is_released():
         time.sleep(0.1)
 
 
+@must_hold
 def small_certificate_after_long_chain():
     """The certificate inside an answer stays small, or is left out, after a join that does not cite its user's 30,000 earlier ones."""
     with set_up():

@@ -481,6 +481,7 @@ def token_for_scrolling_back_outlasts_the_step_to_resident():
     require("old" in bodies(mia.scroll(room, token)), "the pages lack the old message")
 
 
+@must_hold
 def first_syncs_are_limited_whatever_their_token():
     """A token that the server never gave has it make a first sync. In the control there is no token."""
     with set_up():
@@ -576,6 +577,7 @@ def invite_during_a_cut_names_its_inviter():
     require(inviter == mia.id, f"after the heal the client still has an invite of mo by {inviter}, with {len(told) - 1} events about the room")
 
 
+@must_hold
 def redacted_topic_is_gone_from_an_open_invite():
     """A resident obeys the redaction of a topic that an open invite of one of its users quotes. In the control the invite comes later."""
     with set_up():
@@ -637,6 +639,7 @@ def former_user_of_a_member_reads_no_later_reason():
     require("SECRET" not in str([eve.ok_in(room, "GET", f"event/{escape(own)}"), eve.scroll(room)]), "the banned user reads words from after its ban")
 
 
+@must_hold
 def unread_syncs_take_little_memory():
     """One user asks for 40 first syncs of 25 MiB, and reads none of them. In the control it reads them, four at a time."""
     with set_up():
@@ -731,6 +734,7 @@ def leave_on_a_member_says_limited_for_a_gap_before_it():
         require(not missing or any(it["limited"] for it in timelines), f"{len(missing)} of {len(said)} messages are left out, and no sync says limited")
 
 
+@must_hold
 def filtered_pages_do_not_stop_the_room():
     """A user sends 500 large messages, and then asks 12 times for a page whose filter finds nothing. In the control it finds them."""
     with set_up():

@@ -685,6 +685,7 @@ def slow_clock_deletes_no_restored_room():
     require(within(10, lambda: server.event(room, said).status == 200), f"the acknowledged message gets {server.event(room, said)}")
 
 
+@must_hold
 def invite_ends_on_a_member_that_has_left():
     """A member's user invites another user of that server, and leaves. The room's owner takes the invite back. In the control the inviter stays."""
     room = Room()

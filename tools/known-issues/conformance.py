@@ -86,6 +86,7 @@ def acl_without_allow_can_be_mended():
             f"the other server lacks the message and has the ACL {bob.ask_in(room, 'GET', f'state/{ACL}/')}")
 
 
+@must_hold
 def declined_invite_ends_for_the_client():
     """A user declines one invite from another server, and a second is taken back. Its client applies each sync's events,
     as matrix-js-sdk does. In the control the inviter is on the same server."""

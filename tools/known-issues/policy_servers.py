@@ -290,6 +290,7 @@ def member_gives_a_message_that_was_redacted_before_its_join():
     require(not lacking and reply.status == 200, f"the member's pages lack {lacking}, which a resident's have. The message gets {reply}")
 
 
+@must_hold
 def invited_name_can_be_registered_on_a_member():
     """Somebody is invited before they have registered. In the control their server is a resident of that room."""
     room = PolicedRoom(is_policed=False)
@@ -326,6 +327,7 @@ def slow_leave_hides_no_acknowledged_message():
     require(not hidden, f"a message got 200 before the {hidden} was made, on the same server, and is hidden as if it evaded that")
 
 
+@must_hold
 def renewal_undoes_no_later_change():
     """A moderator is demoted. While the policy server signs the first renewal, the owner lifts one of that moderator's bans and closes
     the room, on the same server. In the control the owner waits for the renewal's end."""
@@ -354,6 +356,7 @@ def renewal_undoes_no_later_change():
     throughout(3, check)
 
 
+@must_hold
 def member_s_renewal_undoes_no_unban():
     """The same on a member, without any policy server. Its user demotes a moderator, and lifts some of the 60 bans during their renewal."""
     room, users = PolicedRoom(is_policed=False), [f"@user{number}:elsewhere.invalid" for number in range(60)]
@@ -434,6 +437,7 @@ def member_is_read_after_it_has_changed_sides():
     require(within(30, lambda: last.encode() in read().body), f"the member is fed and not stale, and after 30 s its timeline gets {read()}")
 
 
+@must_hold
 def resident_s_renewal_undoes_no_unban():
     """The same on one lone server, without any policy server. Unbans are under way as the moderator is demoted. In the control they have ended."""
     server, users = Server("A").start(), [f"@user{number}:elsewhere.invalid" for number in range(300)]

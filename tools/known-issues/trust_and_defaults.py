@@ -338,6 +338,7 @@ def require_in_stream(server, user, room):
     require(reply.status in (429, 503) or reply.status == 200 and room.encode() in reply.body, f"the user's stream is {reply}")
 
 
+@must_hold
 def new_account_does_not_inherit_a_lost_one_s_rooms():
     """Ada registers after the last backup, and is invited to a private room elsewhere. The backup is restored as the guide says.
     Whoever then registers her name must not read that room. In the control that person picks another name."""

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::lost_names::Probation;
 use crate::table::Table;
 
 /// Beyond this, a login ends the oldest session of its account.
@@ -38,6 +39,8 @@ pub(crate) struct Account {
     /// The rooms that have yet to get that name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub owed_name: BTreeSet<RoomId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probation: Option<Probation>,
     /// The oldest first.
     devices: Vec<Device>,
 }
@@ -86,12 +89,14 @@ impl Accounts {
         Ok(HashTurn([place, self.hashing.acquire().await.map_err(|_| busy())?]))
     }
 
-    /// Makes an account, unless the name is taken. It has yet to be [acknowledged](Table::acknowledge).
+    /// Makes an account, unless the name is taken. One that `is_returned` replaces an account on probation.
+    /// It has yet to be [acknowledged](Table::acknowledge).
     pub async fn create(
         &self,
         user: &str,
         name: &str,
         password: String,
+        (probation, is_returned): (Option<Probation>, bool),
     ) -> Result<(), MatrixError> {
         let turn = self.hash_turn().await?;
         let hash = move || {
@@ -104,11 +109,16 @@ impl Accounts {
             password,
             display_name: Some(name.into()),
             owed_name: BTreeSet::new(),
+            probation,
             devices: Vec::new(),
         };
-        self.table
-            .change_row(user, |old| old.map_or(Ok(Some(account)), |_| Err(name_in_use())))
-            .await
+        let take = move |old: Option<Account>| match old
+            .is_none_or(|it| is_returned && it.probation.is_some())
+        {
+            true => Ok(Some(account)),
+            false => Err(name_in_use()),
+        };
+        self.table.change_row(user, take).await
     }
 
     pub async fn has_password(
@@ -164,12 +174,22 @@ impl Accounts {
         user: &str,
         change: impl FnOnce(&mut Account) + Send + 'static,
     ) -> Result<(), MatrixError> {
+        self.edit(user, change).await?;
+        self.table.acknowledge(user).await
+    }
+
+    /// The same without waiting for the replicas.
+    pub async fn edit(
+        &self,
+        user: &str,
+        change: impl FnOnce(&mut Account) + Send + 'static,
+    ) -> Result<(), MatrixError> {
         let change = |account: Option<Account>| {
             let mut account = account.ok_or_else(unknown_token)?;
             change(&mut account);
             Ok(Some(account))
         };
-        self.table.update(user, change).await
+        self.table.change_row(user, change).await
     }
 
     /// The session of an access token, which begins with its user's ID.
@@ -198,10 +218,11 @@ impl Accounts {
 pub(crate) struct Registrations(Mutex<VecDeque<(String, Time, Registration)>>);
 
 /// The right to one account.
-#[derive(Default)]
 pub(crate) struct Registration {
     /// The user whose account an earlier request has made, before it was refused.
     pub made: Option<String>,
+    /// The name that the operator has given back with this registration's token.
+    pub returned: Option<String>,
 }
 
 impl Registrations {

@@ -69,6 +69,24 @@ impl<'a> ClientEvent<'a> {
         event
     }
 
+    /// This stands in for the end of a membership of which this server has no event, such as a declined invite.
+    pub fn leaving(room_id: &'a str, user: &'a str, occasion: &str) -> Self {
+        Self {
+            event_id: format!(
+                "${}-left",
+                crate::accounts::hash(&format!("{room_id} {user} {occasion}"))
+            ),
+            room_id,
+            sender: user,
+            event_type: MEMBER,
+            state_key: Some(user),
+            content: r#"{"membership":"leave"}"#.parse().ok(),
+            origin_server_ts: now_ms(),
+            redacts: None,
+            unsigned: Unsigned::default(),
+        }
+    }
+
     fn bare(event: &'a Pdu) -> Self {
         Self {
             event_id: event.id().to_string(),

@@ -10,6 +10,7 @@ mod drafts;
 mod events;
 mod host;
 mod limits;
+mod lost_names;
 mod names;
 mod places;
 mod routes;

@@ -1,12 +1,14 @@
 //! How often a user or an address may do something.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roomstate_federation::{ClientAddress, MatrixError, now};
-use roomstate_node::ClientApiSettings;
+use roomstate_node::{ClientApiSettings, errors};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::{Budget, Cost, Rates};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Ten seconds' worth of logins or of sends may come at once.
 const BURST: Duration = Duration::from_secs(10);
@@ -17,6 +19,8 @@ const STATE_BURST: Duration = Duration::from_secs(400);
 const PAGE_BURST: Duration = Duration::from_secs(60);
 /// An event in a page costs a resident about as much as this many entries.
 const ENTRIES_PER_PAGED_EVENT: u32 = 5;
+/// So many of the largest syncs may wait to be read, and at least a GiB.
+const UNREAD_SYNCS: usize = 32;
 /// After the first wrong guesses, one is allowed in this time.
 const GUESS_INTERVAL: Duration = Duration::from_secs(6);
 const FREE_GUESSES_FROM_AN_ADDRESS: u32 = 10;
@@ -37,6 +41,10 @@ pub(crate) struct Limits {
     pub logins: Limit,
     /// Questions that go to other servers, by address.
     pub queries: Limit,
+    /// The syncs with a token that have given whole states all the same, by user.
+    pub renewed_syncs: Limit,
+    /// The MiB of syncs that have yet to be read.
+    unread_mib: Arc<Semaphore>,
     guesses_from: Limit,
     guesses_at: Limit,
 }
@@ -70,9 +78,23 @@ impl Limits {
             ),
             logins: per_second(settings.logins_per_second, "too many logins from your address"),
             queries: per_second(settings.sends_per_second, "too many questions for other servers"),
+            renewed_syncs: per_second(
+                settings.sends_per_second.saturating_mul(READS_PER_SEND),
+                "too many of your syncs begin anew",
+            ),
+            unread_mib: Semaphore::new(
+                settings.sync_mib.saturating_mul(UNREAD_SYNCS).clamp(1 << 10, 1 << 24),
+            )
+            .into(),
             guesses_from: guesses(FREE_GUESSES_FROM_AN_ADDRESS),
             guesses_at: guesses(FREE_GUESSES_AT_A_SECRET),
         }
+    }
+
+    /// Counts an answer until the result is dropped. One of less than a MiB always gets out.
+    pub fn hold_unread(&self, bytes: usize) -> Result<OwnedSemaphorePermit, MatrixError> {
+        let held = self.unread_mib.clone().try_acquire_many_owned((bytes >> 20) as u32);
+        held.map_err(|_| errors::overloaded("too many large syncs have yet to be read"))
     }
 
     /// Refuses after too many wrong guesses at an account's password, or at the registration token.

@@ -38,12 +38,15 @@ impl Naming {
         // The turn must outlast the write, or the background could look too early.
         roomstate_node::errors::detached(async move {
             let rooms = naming.rooms.clone();
-            edit(&naming.api, &naming.user, move |account| {
-                account.owed_name.extend(rooms);
-                new_name.into_iter().for_each(|it| account.display_name = it);
-            })
-            .await
-            .map(|()| naming)
+            naming
+                .api
+                .accounts
+                .edit(&naming.user, move |account| {
+                    account.owed_name.extend(rooms);
+                    new_name.into_iter().for_each(|it| account.display_name = it);
+                })
+                .await
+                .map(|()| naming)
         })
         .await
     }
@@ -112,17 +115,5 @@ async fn send(api: &Api, user: &str, rooms: Vec<RoomId>) {
         }
     };
     // Only the disk can fail here, and that stops the server.
-    let _ = edit(api, user, settle).await;
-}
-
-async fn edit(
-    api: &Api,
-    user: &str,
-    edit: impl FnOnce(&mut Account) + Send + 'static,
-) -> Result<(), MatrixError> {
-    let change = |mut account: Option<Account>| {
-        account.as_mut().map(edit);
-        Ok(account)
-    };
-    api.accounts.table.change_row(user, change).await
+    let _ = api.accounts.edit(user, settle).await;
 }

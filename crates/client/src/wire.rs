@@ -20,6 +20,7 @@ use serde::Serialize;
 
 use crate::accounts::Session;
 use crate::api::Api;
+use crate::lost_names::require_own_name;
 
 /// An event of 64 KiB fits even if its client writes each byte as `\u00XX`.
 const MAX_BODY_BYTES: usize = 6 * (64 << 10);
@@ -71,7 +72,15 @@ impl Routes {
         F: Future<Output = Answer> + Send + 'static,
     {
         let handle = move |call: Call| match call.session().and_then(|it| Ok((it, call.parse()?))) {
-            Ok((session, request)) => handler(call, session, request).boxed(),
+            Ok((session, request)) => {
+                let (api, user) = (call.api.clone(), Session::clone(&session).user);
+                let handling = handler(call, session, request);
+                Box::pin(async move {
+                    require_own_name(&api, &user).await?;
+                    let answer = handling.await?;
+                    require_own_name(&api, &user).await.map(|()| answer)
+                })
+            }
             Err(refusal) => std::future::ready(Err(refusal)).boxed(),
         };
         self.add(R::METHOD, R::PATH_BUILDER.all_paths().collect(), Arc::new(handle))
@@ -168,6 +177,19 @@ pub(crate) fn reply(response: impl OutgoingResponse) -> Answer {
 /// A response that has events, which ruma's types cannot all carry, or a field of our own.
 pub(crate) fn reply_json(body: impl Serialize) -> Answer {
     Ok(Json(body).into_response())
+}
+
+/// A response of JSON that keeps a `guard` for as long as any of it is in memory.
+pub(crate) fn reply_holding(json: Vec<u8>, guard: impl Send + 'static) -> Response {
+    struct Guarded<G>(Vec<u8>, G);
+    impl<G> AsRef<[u8]> for Guarded<G> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    ([(header::CONTENT_TYPE, "application/json")], Bytes::from_owner(Guarded(json, guard)))
+        .into_response()
 }
 
 /// The response `{}`.

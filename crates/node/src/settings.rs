@@ -191,6 +191,8 @@ pub struct ClientApiSettings {
     pub listen: Option<SocketAddr>,
     /// Whoever knows this may make accounts. Without it nobody may.
     pub registration_token: Option<String>,
+    /// Each is `NAME:TOKEN`. Whoever has that token may register the name of a lost account, and gets its rooms.
+    pub returned_names: Vec<String>,
     /// Open connections. Each client that waits for news holds one.
     pub connections: usize,
     /// The events that one user may send each second. Ten times as many may come at once.
@@ -210,6 +212,7 @@ impl Default for ClientApiSettings {
         Self {
             listen: None,
             registration_token: None,
+            returned_names: Vec::new(),
             connections: 4096,
             sends_per_second: 20,
             logins_per_second: 5,
@@ -356,6 +359,11 @@ impl Settings {
         ensure!(
             self.client.registration_token.as_deref() != Some(""),
             "client.registration_token is empty"
+        );
+        let has_token = |it: &String| it.split_once(':').is_some_and(|it| !it.1.is_empty());
+        ensure!(
+            self.client.returned_names.iter().all(has_token),
+            "each of client.returned_names is NAME:TOKEN"
         );
         ensure!(
             self.api_token.as_deref().is_none_or(fits_in_a_header),

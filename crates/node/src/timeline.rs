@@ -237,14 +237,41 @@ fn after_event(
     Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited, has_gap: false })
 }
 
-/// The events from `start` up to `end`, each with whether a user is shown it. Outliers are left out.
-/// Also returns whether some are hidden only because the policy server has not answered.
-pub fn judge_between(
-    room: &mut LiveRoom,
-    start: Position,
-    end: Position,
-) -> Result<(Vec<SealedEvent>, bool), JobError> {
-    judge_range(room, start, end).and_then(|events| with_policy(room, events))
+/// Judges stretches of a room's log, within one job.
+#[derive(Default)]
+pub struct Judge {
+    /// The recent events from a position on. All of them are judged for the sake of any.
+    recent: Option<(Position, Vec<SealedEvent>)>,
+}
+
+impl Judge {
+    /// The events from `start` up to `end`, each with whether a user is shown it. Outliers are left out.
+    /// Also returns whether some are hidden only because the policy server has not answered.
+    pub fn between(
+        &mut self,
+        room: &mut LiveRoom,
+        start: Position,
+        end: Position,
+    ) -> Result<(Vec<SealedEvent>, bool), JobError> {
+        if room.end() - start > RECENT {
+            return judge_old(room, start.until(end));
+        }
+        let (first, recent) = match self.recent.take() {
+            Some((first, recent)) if first <= start => (first, recent),
+            earlier => {
+                // A reader that goes on backwards gets twice as much each time.
+                let count = (room.end() - start) * if earlier.is_some() { 2 } else { 1 };
+                let first = room.end().back(count.min(RECENT));
+                (first, judge_range(room, first, room.end())?)
+            }
+        };
+        let count =
+            |from: Position, to| from.until(to).filter(|&it| !room.is_outlier_at(it)).count();
+        let events =
+            recent.iter().skip(count(first, start)).take(count(start, end)).cloned().collect();
+        self.recent = Some((first, recent));
+        with_policy(room, events)
+    }
 }
 
 /// The same for old events at any positions.

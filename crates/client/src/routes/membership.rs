@@ -83,24 +83,33 @@ pub(super) async fn leave(
 ) -> Answer {
     let room_id = RoomId::from(request.room_id.as_str());
     let known = api.users.room_of(&user, &room_id).await?;
-    let membership = known.ok_or_else(roomstate_users::not_in_room)?.membership();
+    let invite = known.ok_or_else(roomstate_users::not_in_room)?.invite();
     api.limits.sends.take(&user, 1)?;
+    crate::lost_names::require_own_name(&api, &user).await?;
     let draft = member_draft(&api, [&user, &user], json!({"membership": "leave"}), request.reason);
-    let left =
-        api.host.leave(room_id.clone(), Draft { condition: Condition::Leave, ..draft }).await;
+    let left = api
+        .host
+        .leave(room_id.clone(), Draft { condition: Condition::Leave, ..draft }, invite.is_some())
+        .await;
     if let Err(error) = &left
         && (error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
             || error.status == StatusCode::INTERNAL_SERVER_ERROR)
     {
         return Err(error.clone());
     }
-    match (membership, api.membership(&user, &room_id).await?) {
+    let now = api.users.room_of(&user, &room_id).await?.map(|it| (it.invite(), it.membership()));
+    match now {
         // An inviter that is out of reach, or that refuses, cannot keep the user invited.
-        (Membership::Invite, Membership::Invite) => {
-            api.users.note_declined(&user, &room_id).await?
+        Some((Some(shown), _)) if invite.is_some() => {
+            api.users.note_declined(&user, &room_id, shown).await?
         }
         // This server may have no part in the room any more, and so nothing to acknowledge.
-        (_, Membership::Leave | Membership::Ban) => {}
+        None | Some((_, Membership::Leave | Membership::Ban)) => {
+            // The room may still have the invite when this server comes to hold it.
+            if let Some(invite) = invite.filter(|_| left.is_err()) {
+                api.users.note_declined(&user, &room_id, invite).await?;
+            }
+        }
         _ => left?,
     }
     done()

@@ -77,7 +77,14 @@ pub(super) async fn messages(
     let share = reader.is_fetched().then_some(&call.api.limits.fetched_pages);
     // A client that hangs up has paid for the events that it asked for.
     share.map_or(Ok(()), |it| it.take(&session.user, limit))?;
-    let page = reader.page(tokens, direction, limit, filter).await?;
+    // One user's pages must not fill the room's queue.
+    let turn = call.api.users.turn_of(&session.user).await?;
+    let reading = roomstate_node::errors::detached(async move {
+        let page = reader.page(tokens, direction, limit, filter).await?;
+        drop(turn);
+        Ok((page, reader))
+    });
+    let (page, reader) = reading.await?;
     share.inspect(|it| it.charge(&session.user, page.searched.saturating_sub(limit)));
     let senders = match request.filter.lazy_load_options.is_disabled() {
         true => Vec::new(),

@@ -13,6 +13,7 @@ use serde_json::json;
 use crate::accounts::{Registration, check_lengths, hash, name_in_use, random_text};
 use crate::api::Api;
 use crate::limits::name_of;
+use crate::lost_names::{self, Probation};
 use crate::wire::{Answer, Call, id, reply};
 
 const TOKEN_STAGE: &str = "m.login.registration_token";
@@ -50,17 +51,24 @@ pub(super) async fn register(call: Call) -> Answer {
     request.password.iter().try_for_each(|it| check_lengths(it, request.device_id.as_deref()))?;
     let Auth { r#type, session, token: given } = request.auth.take().unwrap_or_default();
     let session = session.unwrap_or_else(|| random_text(32));
-    if !api.registrations.has_made_account(&session) {
-        request.username.iter().try_for_each(|name| free_user_id(api, name).map(drop))?;
+    let is_returned = |name: &&String| {
+        let mut returned = api.context.settings.client.returned_names.iter();
+        returned.any(|it| it.split_once(':').is_some_and(|it| it.0.eq_ignore_ascii_case(name)))
+    };
+    if let Some(name) = request.username.as_ref().filter(|it| !is_returned(it))
+        && !api.registrations.has_made_account(&session)
+    {
+        free_user_id(api, name)?;
     }
     match r#type.as_deref() {
         Some(TOKEN_STAGE) => {
             api.limits.check_guess(TOKEN_STAGE, *address)?;
-            if hash(&given) != token {
+            let returned = lost_names::returned_to(api, &given);
+            if hash(&given) != token && returned.is_none() {
                 api.limits.note_wrong_guess(TOKEN_STAGE, *address);
                 return challenge(&session, &[], Some("that is not the registration token"));
             }
-            api.registrations.add(&session, Registration::default());
+            api.registrations.add(&session, Registration { made: None, returned });
             challenge(&session, &[TOKEN_STAGE], None)
         }
         Some(DUMMY_STAGE) => {
@@ -94,8 +102,17 @@ async fn create(
     let user = match &registration.made {
         Some(user) => user.clone(),
         None => {
-            let user = unused_user_id(api, &name).await?;
-            api.accounts.create(&user, &name, password.ok_or_else(missing)?).await?;
+            let (user, probation) = match &registration.returned {
+                None => (unused_user_id(api, &name).await?, Probation::of_new_account(api)),
+                Some(returned) if *returned == name => (user_id(api, &name)?, None),
+                Some(returned) => {
+                    return Err(MatrixError::forbidden(format!(
+                        "that token is for the name {returned}"
+                    )));
+                }
+            };
+            let standing = (probation, registration.returned.is_some());
+            api.accounts.create(&user, &name, password.ok_or_else(missing)?, standing).await?;
             registration.made.insert(user).clone()
         }
     };
@@ -132,6 +149,10 @@ fn token_hash(api: &Api) -> Result<String, MatrixError> {
 
 /// The ID for a name that no account has.
 fn free_user_id(api: &Api, name: &str) -> Result<String, MatrixError> {
+    Some(user_id(api, name)?).filter(|it| !api.accounts.exists(it)).ok_or_else(name_in_use)
+}
+
+fn user_id(api: &Api, name: &str) -> Result<String, MatrixError> {
     let (name, is_allowed) =
         (name.to_lowercase(), |it: u8| it.is_ascii_alphanumeric() || b"._=-/+".contains(&it));
     let user = format!("@{name}:{}", api.name());
@@ -140,7 +161,7 @@ fn free_user_id(api: &Api, name: &str) -> Result<String, MatrixError> {
             "a user name has only a to z, 0 to 9 and ._=-/+, and a user ID at most 255 bytes";
         return Err(MatrixError::new(StatusCode::BAD_REQUEST, "M_INVALID_USERNAME", rule));
     }
-    (name != RESERVED && !api.accounts.exists(&user)).then_some(user).ok_or_else(name_in_use)
+    (name != RESERVED).then_some(user).ok_or_else(name_in_use)
 }
 
 /// The same for a name that no room knows either. It may be a user of the local API, or of a lost account,

@@ -13,6 +13,7 @@ use super::aliases::check_canonical;
 use crate::accounts::Session;
 use crate::api::Api;
 use crate::events::{MAX_CONTENT_DEPTH, MEMBER, REDACTION, is_too_deep};
+use crate::lost_names::require_own_name;
 use crate::wire::{Answer, Call, reply_json};
 
 /// No event is larger. Those that are too large only with their other fields are refused when they are made.
@@ -71,6 +72,7 @@ pub(super) async fn send_state(
     draft: Draft,
 ) -> Result<EventId, MatrixError> {
     api.limits.sends.take(&draft.sender, 1)?;
+    require_own_name(api, &draft.sender).await?;
     let event_id = api.host.send(room_id.clone(), draft, None).await?;
     api.users.settle(&room_id).await?;
     Ok(event_id)
@@ -95,6 +97,7 @@ async fn send_once(
             draft.condition = Condition::PowerToRedact;
         }
     }
+    require_own_name(api, &session.user).await?;
     let txn_id = api.transactions.begin(session, (&room_id, &draft), endpoint, txn_id)?;
     reply_json(json!({"event_id": api.host.send(room_id, draft, Some(txn_id)).await?}))
 }

@@ -16,7 +16,7 @@ use super::filters;
 use crate::accounts::Session;
 use crate::api::Api;
 use crate::events::ClientEvent;
-use crate::wire::{Answer, Call, reply_json};
+use crate::wire::{Answer, Call, reply_holding};
 
 /// The type of the room account data that says how far a room can be relied on.
 pub(super) const STATUS: &str = "org.roomstate.status";
@@ -82,6 +82,7 @@ struct Writer<'a> {
     session: &'a Session,
     state_filter: EventFilter,
     use_state_after: bool,
+    next_batch: String,
 }
 
 pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Request) -> Answer {
@@ -113,9 +114,16 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
             && (!has_left || since.is_some() || filter.include_leave)
     };
     api.limits.fetched_states.check(&session.user)?;
+    api.limits.renewed_syncs.check(&session.user)?;
     let news = api.users.news(&session.user, (since, deadline), &options, wanted).await?;
     for span in news.rooms.iter().flat_map(|it| &it.span).filter(|it| it.fetched_entries > 0) {
         api.limits.fetched_states.charge(&session.user, span.fetched_entries);
+    }
+    if since.is_some()
+        && !request.full_state
+        && news.rooms.iter().flat_map(|it| &it.span).any(|it| it.is_whole_state)
+    {
+        api.limits.renewed_syncs.charge(&session.user, 1);
     }
     api.accounts.require_lasts(&session)?;
     let state_filter = filters::of_events(&filter.state)?;
@@ -124,6 +132,7 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
         session: &session,
         state_filter,
         use_state_after: request.use_state_after,
+        next_batch: news.next.to_string(),
     };
     let mut rooms = Rooms::default();
     for news @ RoomNews { room_id, .. } in &news.rooms {
@@ -140,11 +149,14 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
             Membership::Knock => {}
         }
     }
-    reply_json(Response { next_batch: news.next.to_string(), rooms })
+    let json = serde_json::to_vec(&Response { next_batch: news.next.to_string(), rooms });
+    let json = json.map_err(MatrixError::internal)?;
+    let share = api.limits.hold_unread(json.len())?;
+    Ok(reply_holding(json, (news.turn, share)))
 }
 
 impl Writer<'_> {
-    fn room<'a>(&self, news: &'a RoomNews) -> Room<'a> {
+    fn room<'a>(&'a self, news: &'a RoomNews) -> Room<'a> {
         let status = news.status.iter().map(|status| json!({"type": STATUS, "content": status}));
         let (mut room, mut state) =
             (Room { account_data: Events { events: status.collect() }, ..Room::default() }, vec![]);
@@ -162,6 +174,16 @@ impl Writer<'_> {
             };
             (state, room.is_partial_state) = (self.state(span, timeline), span.is_partial_state);
             room.summary = (news.membership == Membership::Join).then(|| self.summary(span));
+        }
+        // Clients take their own membership from events.
+        let is_own = |it: &ShownEvent| it.pdu.state_key() == Some(&self.session.user);
+        if news.membership == Membership::Leave
+            && news.span.as_ref().is_none_or(|it| !it.state.iter().chain(&it.timeline).any(is_own))
+        {
+            let leave =
+                || ClientEvent::leaving(&news.room_id, &self.session.user, &self.next_batch);
+            room.timeline.events.push(leave());
+            state.extend(self.use_state_after.then(leave));
         }
         let place = if self.use_state_after { &mut room.state_after } else { &mut room.state };
         *place = Some(Events { events: state });

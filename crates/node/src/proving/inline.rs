@@ -77,7 +77,10 @@ struct Prover<'a> {
 
 impl Prover<'_> {
     fn on_witnesses(&mut self, anchor: Anchor) -> Result<Inline, JobError> {
-        Ok(Inline { bytes: self.prove(Kind::Witnesses, vec![anchor])?, checkpoint: None })
+        Ok(Inline {
+            bytes: self.prove(Kind::Witnesses, vec![anchor], Budget::UNLIMITED)?,
+            checkpoint: None,
+        })
     }
 
     /// An event whose own step costs too much is proven from its own seal.
@@ -107,7 +110,7 @@ impl Prover<'_> {
             }
             let seals = anchors.iter().flat_map(|anchor| anchor.claim.links()).copied().collect();
             let checkpoint = Some(Checkpoint { create: self.room.create_id(), seals });
-            Ok(Inline { bytes: self.prove(Kind::Checkpoint, anchors)?, checkpoint })
+            Ok(Inline { bytes: self.prove(Kind::Checkpoint, anchors, budget)?, checkpoint })
         });
         match proven {
             Err(RoomError::TooFar | RoomError::Unprovable(_)) => Ok(None),
@@ -115,7 +118,12 @@ impl Prover<'_> {
         }
     }
 
-    fn prove(&mut self, kind: Kind, anchors: Vec<Anchor>) -> Result<Vec<u8>, RoomError> {
-        self.room.prove_steps(kind, self.at, anchors, self.keys, self.sender)
+    fn prove(
+        &mut self,
+        kind: Kind,
+        anchors: Vec<Anchor>,
+        budget: Budget,
+    ) -> Result<Vec<u8>, RoomError> {
+        self.room.prove_steps_within(budget, kind, self.at, anchors, self.keys, self.sender)
     }
 }

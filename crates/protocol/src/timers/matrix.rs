@@ -32,6 +32,8 @@ timers! {
     removal_notice: Duration = secs(7 * 24 * 3600),
     /// An open invite is looked at again after a quarter of its age, within these bounds.
     invite_looks: RangeInclusive<Duration> = secs(2)..=secs(300),
+    /// This often the invites in a room that this server has left are asked about.
+    stranded_invite_looks: Duration = secs(30),
     /// From this age on, an invite that its sender disowns is hidden from its user.
     invite_settles: Duration = secs(10),
     /// A template or a page of history is waited for this long. Synapse waits as long for a

@@ -30,6 +30,7 @@ mod reader;
 mod rooms;
 mod state;
 mod status;
+pub(crate) mod stranded_invites;
 mod timeline;
 mod unresolvable;
 pub(crate) mod user_host;

@@ -16,9 +16,9 @@ use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 
-use super::fetch_limit;
 use super::place::Place;
 use super::rooms::send_event;
+use super::{fetch_limit, stranded_invites};
 use crate::Server;
 
 /// Without witnesses, a client's join waits this long for the room's history. After that, the room comes with a later sync.
@@ -138,14 +138,58 @@ impl roomstate_client::Host for UserHost {
         self.with_server(|server| join(server, room_id, draft, via))
     }
 
-    fn leave(&self, room_id: RoomId, draft: Draft) -> Outcome<()> {
+    fn leave(&self, room_id: RoomId, draft: Draft, is_decline: bool) -> Outcome<()> {
         self.with_server(async move |server| {
             let user = draft.sender.clone();
-            drop(
-                super::members::change_to(&server, &room_id, draft, Vec::new(), None, None).await?,
-            );
+            let via = match is_decline && server.matrix.inviters(&room_id, &user).is_empty() {
+                true => stranded_invites::remaining_servers(&server, &room_id).await?,
+                false => Vec::new(),
+            };
+            let left = super::members::change_to(&server, &room_id, draft, via, None, None).await;
+            // An invite that the room will never have is answered by no event.
+            if is_decline && left.as_ref().err().is_none_or(|it| it.retry_after().is_none()) {
+                server.matrix.close_invites(&room_id, &user).await?;
+            }
+            drop(left?);
             until_in_force(&server, &room_id, &user).await;
             Ok(())
+        })
+    }
+
+    fn has_acted_before(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<bool> {
+        self.with_server(async move |server| {
+            let Some(member) = server.members.in_charge(&room_id) else {
+                let search = move |room: &mut roomstate_node::LiveRoom| {
+                    let mut all =
+                        room.positions_of(MEMBER, &user, room.all_positions()).into_iter();
+                    Ok(all.any(|it| {
+                        room.sender_at(it) == user
+                            && room.verdict_at(it).is_ok()
+                            && room.timestamp_at(it) < ts
+                    }))
+                };
+                let Some(room) = server.rooms.get(&room_id) else {
+                    return Err(errors::unavailable("one of your rooms cannot be read"));
+                };
+                return Ok(room.run(Priority::Live, search).await?);
+            };
+            // A membership that has ended can prove nothing any more, and must not lock an account for good.
+            if member.ending().is_some() {
+                return Ok(false);
+            }
+            let mut entry = member.entry(MEMBER, &user).await?;
+            while let Some(event) = entry {
+                if event.sender() == user && event.origin_server_ts() < ts {
+                    return Ok(true);
+                }
+                let cited = event.auth_events().iter().map(|id| member.event(*id));
+                let mut cited = futures::future::try_join_all(Vec::from_iter(cited))
+                    .await?
+                    .into_iter()
+                    .map(|it| it.pdu);
+                entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(&user));
+            }
+            Ok(false)
         })
     }
 

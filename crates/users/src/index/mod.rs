@@ -32,7 +32,7 @@ pub(crate) enum Change {
     Unheard(Vec<RoomId>),
     Gone(RoomId),
     Invites { open: Vec<Invite>, joining: BTreeSet<RoomId> },
-    Declined { user: String, room_id: RoomId },
+    Declined { user: String, invite: roomstate_event::EventId, room_id: RoomId },
 }
 
 /// One of a user's rooms.
@@ -62,6 +62,11 @@ impl UserRoom {
     /// The user's membership.
     pub fn membership(&self) -> Membership {
         self.entry.membership()
+    }
+
+    /// The invite, if the user is invited.
+    pub fn invite(&self) -> Option<roomstate_event::EventId> {
+        self.entry.shown().1.filter(|_| self.membership() == Membership::Invite)
     }
 
     /// How far the room can be relied on. Only a joined user is told.
@@ -167,6 +172,18 @@ impl Index {
     }
 
     /// The rooms that have a mark.
+    /// The invites that only a room's state has, where this server may have fallen behind that room.
+    pub fn unheard_invites(&self) -> Vec<(String, RoomId, roomstate_event::EventId)> {
+        let memory = self.0.memory.read();
+        let unheard = |((user, room_id), entry): ((&str, &RoomId), &Entry)| {
+            let (Membership::Invite, Some(id)) = entry.shown() else { return None };
+            let is_unheard =
+                entry.invite.is_none() && !memory.latest_mark(room_id)?.status.caught_up;
+            is_unheard.then(|| (user.into(), room_id.clone(), id))
+        };
+        memory.entries().filter_map(unheard).collect()
+    }
+
     pub fn marked_rooms(&self) -> Vec<RoomId> {
         self.0.memory.read().marks.keys().cloned().collect()
     }

@@ -74,10 +74,12 @@ impl Step {
                 }
             }
             Change::Invites { open, joining } => self.set_invites(memory, open, &joining),
-            Change::Declined { user, room_id } => {
+            Change::Declined { user, room_id, invite } => {
                 self.entry(memory, (user, room_id)).change(serial, |entry| {
+                    entry.invite.take_if(|it| it.event_id == invite);
+                    // Our copy may have an earlier invite, which was behind this one.
                     let held = entry.held.filter(|it| it.0 == Membership::Invite);
-                    (entry.invite, entry.declined) = (None, held.map(|it| it.1));
+                    entry.declined = Some(held.map_or(invite, |it| it.1));
                 })
             }
         }
@@ -139,7 +141,8 @@ impl Step {
             open.into_iter().map(|it| ((it.user_id.clone(), it.room_id.clone()), Some(it))),
         );
         for (key, invite) in invites {
-            let id = |invite: &Option<Invite>| invite.as_ref().map(|it| it.event_id);
+            let id =
+                |invite: &Option<Invite>| invite.as_ref().map(|it| (it.event_id, it.is_in_room));
             if memory.entry(&key.0, &key.1).and_then(|it| id(&it.invite)) != id(&invite) {
                 let serial = self.serial;
                 self.entry(memory, key).change(serial, |entry| entry.invite = invite);

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use roomstate_event::RoomId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_node::JobError;
 use roomstate_node::rooms::Rooms;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
@@ -118,10 +118,28 @@ impl Users {
         rooms.iter().flatten().any(|it| it.entry.has_acted)
     }
 
-    /// Notes that a user has declined an invite through another server. Our copy of a room that
-    /// this server has left would show the invite for ever.
-    pub async fn note_declined(&self, user: &str, room_id: &RoomId) -> Result<(), JobError> {
-        let change = Change::Declined { user: user.into(), room_id: room_id.clone() };
+    /// The invites whose end this server may not hear of, each with its user and its room.
+    pub fn unheard_invites(&self) -> Vec<(String, RoomId, EventId)> {
+        self.following.get().map(|it| it.index.unheard_invites()).unwrap_or_default()
+    }
+
+    /// Those of the rooms that have been looked at so far of which a user may read something.
+    pub fn readable_rooms(&self, user: &str) -> Vec<RoomId> {
+        let rooms = self.following.get().into_iter().flat_map(|it| it.index.rooms_of(user));
+        rooms
+            .filter(|it| it.entry.has_been_joined() && it.mark.is_some())
+            .map(|it| it.room_id)
+            .collect()
+    }
+
+    /// Notes that an invite has been declined, or has ended, without our copy of its room showing that.
+    pub async fn note_declined(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+        invite: EventId,
+    ) -> Result<(), JobError> {
+        let change = Change::Declined { user: user.into(), room_id: room_id.clone(), invite };
         self.following().await?.index.save(change).await
     }
 

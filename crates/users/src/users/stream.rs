@@ -34,6 +34,8 @@ pub struct News {
     pub next: StreamToken,
     /// The rooms in which something has happened.
     pub rooms: Vec<RoomNews>,
+    /// The user's [turn](Users::turn_of), to be kept for as long as the answer is in memory.
+    pub turn: Option<tokio::sync::OwnedSemaphorePermit>,
 }
 
 /// What is new for a user in one room.
@@ -104,7 +106,6 @@ impl Users {
                 self.read_or_skip(index, user, it, (since, follows_loss), (options, &allowance))
             }));
             let outcomes: Vec<_> = stream::iter(reads).buffered(ROOMS_READ_AT_ONCE).collect().await;
-            drop(turn);
             let Some(rooms) = outcomes.into_iter().collect::<Result<Option<Vec<_>>, _>>()? else {
                 // The token must come after the marks that say so.
                 failures += 1;
@@ -115,13 +116,14 @@ impl Users {
             };
             let rooms = Vec::from_iter(rooms.into_iter().flatten());
             if !rooms.is_empty() || since.serial().is_none() || options.whole_state {
-                return Ok(News { next, rooms });
+                return Ok(News { next, rooms, turn: Some(turn) });
             }
+            drop(turn);
             since = Since::Serial(next.serial);
             tokio::select! {
                 Ok(()) = changes.changed() => {}
-                () = sleep_until(deadline) => return Ok(News { next, rooms }),
-                () = self.rooms.context().stop.requested() => return Ok(News { next, rooms }),
+                () = sleep_until(deadline) => return Ok(News { next, rooms, turn: None }),
+                () = self.rooms.context().stop.requested() => return Ok(News { next, rooms, turn: None }),
             }
         }
     }
@@ -313,11 +315,15 @@ impl Users {
         mark: Option<&Arc<Mark>>,
     ) -> Result<Option<Vec<Stripped>>, JobError> {
         match (&entry.invite, entry.held.filter(|_| mark.is_some())) {
-            (Some(invite), _) => Ok(Some(invite.preview())),
-            (None, Some((_, invite))) => {
+            (Some(invite), held)
+                if !invite.is_in_room || held.is_none_or(|it| it.1 != invite.event_id) =>
+            {
+                Ok(Some(invite.preview()))
+            }
+            (_, Some((_, invite))) => {
                 self.sources.of(room_id)?.run(move |view| view.preview(invite)).await.map(Some)
             }
-            (None, None) => Ok(None),
+            (_, None) => Ok(None),
         }
     }
 }

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_matrix::{MEMBER, Stripped, preview_for};
 use roomstate_node::member::{Ending, Member};
-use roomstate_node::timeline::{Token, fingerprint, judge_between};
+use roomstate_node::timeline::{Judge, Token, fingerprint};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::{Membership, Position, StateId};
 
@@ -29,11 +29,12 @@ pub(super) struct ResidentView<'a> {
     /// The heads that were last asked about, and their state.
     resolved: Option<(Vec<usize>, StateId)>,
     past: Option<Past>,
+    judge: Judge,
 }
 
 impl<'a> ResidentView<'a> {
     pub fn new(room: &'a mut LiveRoom) -> Self {
-        Self { room, resolved: None, past: None }
+        Self { room, resolved: None, past: None, judge: Judge::default() }
     }
 
     fn state(&mut self, extent: &Extent) -> Result<StateId> {
@@ -234,7 +235,7 @@ impl View for ResidentView<'_> {
         let [start, end] = [positions.start, positions.end].map(Position::new);
         let (late, mut shown) =
             (HashSet::<_>::from_iter(self.room.made_whole(extent.made_whole)), vec![]);
-        let (judged, lacks_answers) = judge_between(self.room, start, end)?;
+        let (judged, lacks_answers) = self.judge.between(self.room, start, end)?;
         for event in judged.into_iter().filter(|it| it.is_shown) {
             let id = event.pdu.id();
             let position = self.room.position(&id).ok_or(JobError::Unresolved(id))?;

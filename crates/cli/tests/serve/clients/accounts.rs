@@ -163,3 +163,43 @@ fn a_backup_has_the_accounts_revives_no_token_and_frees_no_name() {
         room_id
     );
 }
+
+#[test]
+fn a_lost_name_gets_its_rooms_only_with_the_token_that_gives_it_back() {
+    let (mut node, other) = (with_clients(with_key_outside(Node::new())).started(), server());
+    let backup = node.get("/_roomstate/v1/backup").bytes;
+    let (ada, bob) = (Person::register(&node, "ada"), Person::register(&other, "bob"));
+    let room_id = bob.create(json!({"invite": [ada.user]}));
+    ada.join(&room_id);
+    bob.say(&room_id, "private");
+
+    wipe(&mut node);
+    tar::Archive::new(&backup[..]).unpack(node.path("data")).unwrap();
+    node.start();
+    accept_loss(&node);
+    node.kill();
+    let node = node
+        .with("--set", "client.registration_token=common")
+        .with("--set", "client.returned_names=ada:hers");
+    let node = node.started();
+    node.wait_until_ready();
+    let register = |name, token| Person::at(&node).try_register(name, token);
+    let join = |who: &Person, room_id| {
+        let path = format!("/join/{}?via={}", escape(room_id), escape(&other.name));
+        who.post(&path, json!({})).status
+    };
+    let (thief, open) = (
+        Person::at(&node).logged_in(register("ada", "common")),
+        bob.create(json!({"preset": "public_chat"})),
+    );
+    assert_eq!(join(&thief, &open), 200);
+    eventually(|| join(&thief, &room_id) == 403);
+    thief.get("/sync").assert_error(403, "M_FORBIDDEN");
+    thief.try_say(&room_id, "forged").assert_error(403, "M_FORBIDDEN");
+
+    register("eve", "hers").assert_error(403, "M_FORBIDDEN");
+    let mut ada = Person::at(&node).logged_in(register("ada", "hers"));
+    ada.hear(&room_id, "private");
+    thief.get("/sync").assert_error(401, "M_UNKNOWN_TOKEN");
+    register("ada", "hers").assert_error(400, "M_USER_IN_USE");
+}

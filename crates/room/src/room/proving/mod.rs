@@ -107,10 +107,24 @@ impl<L: Log> Room<L> {
         keys: &Keys,
         sender: &SigningKey,
     ) -> Result<Vec<u8>, RoomError> {
+        self.prove_steps_within(Budget::UNLIMITED, kind, at, anchors, keys, sender)
+    }
+
+    /// The same, but it gives up with [`RoomError::TooFar`] once it has opened much more than a `budget` is meant for.
+    pub fn prove_steps_within(
+        &mut self,
+        budget: Budget,
+        kind: Kind,
+        at: &At,
+        anchors: Vec<Anchor>,
+        keys: &Keys,
+        sender: &SigningKey,
+    ) -> Result<Vec<u8>, RoomError> {
         let room = self.room_ref();
         self.require_sealed(at.events())?;
         let plan = self.plan(at, anchors)?;
         let mut oracle = Oracle::new(self);
+        oracle.allowance = budget.allowance();
         plan.anchors.iter().try_for_each(|anchor| oracle.expect(&anchor.claim))?;
         let certificate = steps::prove(kind, &room, at, plan, &mut oracle, keys, sender);
         oracle.finish(certificate)

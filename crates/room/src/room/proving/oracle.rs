@@ -8,6 +8,7 @@ use roomstate_resolve::{Event, Record, Roots, StateId, World};
 use roomstate_trie::{Hash, Node, Nodes, Path, descend};
 
 use super::citers::Search;
+use super::plan::{Allowance, Budget};
 use crate::commitments::Trie;
 use crate::{Log, Room, RoomError};
 
@@ -18,6 +19,8 @@ pub struct Oracle<'a, L> {
     /// The nodes that may be asked for next. A room does not index its nodes by hash.
     places: HashMap<Hash, NodeAddress>,
     follows_records: bool,
+    /// What the prover may still open.
+    pub(super) allowance: Allowance,
     search: Search,
     failure: Option<RoomError>,
 }
@@ -37,6 +40,7 @@ impl<'a, L: Log> Oracle<'a, L> {
             disputed: None,
             places: HashMap::new(),
             follows_records: true,
+            allowance: Budget::UNLIMITED.allowance(),
             search: Search::default(),
             failure: None,
         }
@@ -85,7 +89,9 @@ impl<'a, L: Log> Oracle<'a, L> {
 impl<L: Log> Source for Oracle<'_, L> {
     fn event(&mut self, id: &EventId) -> Option<Pdu> {
         let read = self.room.event(id);
-        self.noting_failure(read)?
+        let event = self.noting_failure(read)??;
+        let spent = self.allowance.spend(0, event.content().len());
+        self.noting_failure(spent).map(|()| event)
     }
 
     fn invite_signer(&mut self, invite: &EventId) -> Option<[u8; 32]> {
@@ -97,6 +103,8 @@ impl<L: Log> Source for Oracle<'_, L> {
         if let Some(disputed) = self.disputed.take_if(|record| record.id == *id) {
             return Some(disputed);
         }
+        let spent = self.allowance.spend(1, 0);
+        self.noting_failure(spent)?;
         let read = match self.follows_records {
             true => self.room.record(id),
             false => self.room.local_record(id),

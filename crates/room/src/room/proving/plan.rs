@@ -16,6 +16,7 @@ const MAX_EVENTS: usize = 50_000;
 const EVENTS_PER_FAIR_STEP: usize = 10;
 /// So many steps are checked in a moment, whatever the room's size.
 const FAIR_STEPS: usize = 500;
+const USUAL_CONTENT_BYTES: usize = 256;
 
 /// How much work making a certificate of steps may take. It is estimated from the graph and the
 /// sizes of the conflicts, before anything is read from the log or hashed.
@@ -37,6 +38,15 @@ impl Budget {
         Self(steps.saturating_mul(Self::STEP))
     }
 
+    /// Twice what the estimate allows for.
+    pub(super) fn allowance(self) -> Allowance {
+        let records = self.0 / Self::DIFFERENCE * 2;
+        Allowance {
+            records: Self(records),
+            content_bytes: Self(records.saturating_mul(USUAL_CONTENT_BYTES)),
+        }
+    }
+
     fn spend(&mut self, work: usize) -> Result<(), RoomError> {
         self.0 = self.0.checked_sub(work).ok_or(RoomError::TooFar)?;
         Ok(())
@@ -52,6 +62,18 @@ impl Budget {
             return Ok(());
         }
         self.spend(history.merge_work(parents, self.0 / Self::DIFFERENCE) * Self::DIFFERENCE)
+    }
+}
+
+/// What a prover may open as it runs. No estimate knows how many events leave the auth closure in one step, nor their sizes.
+pub(super) struct Allowance {
+    records: Budget,
+    content_bytes: Budget,
+}
+
+impl Allowance {
+    pub fn spend(&mut self, records: usize, content_bytes: usize) -> Result<(), RoomError> {
+        self.records.spend(records).and_then(|()| self.content_bytes.spend(content_bytes))
     }
 }
 

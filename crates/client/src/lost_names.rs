@@ -1,0 +1,55 @@
+//! Keeping a new account from the rooms of a lost one of the same name.
+//!
+//! After an accepted loss, nothing here says which names were taken. Rooms do. So such an account is
+//! locked once one of its rooms shows that the name is older than it. The operator can give the name back to its owner.
+
+use std::collections::BTreeSet;
+
+use roomstate_event::RoomId;
+use roomstate_federation::{MatrixError, now_ms};
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::hash;
+use crate::api::Api;
+
+/// What is kept of an account whose name may have been another's.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Probation {
+    registered_ts: i64,
+    /// The rooms that did not know the name before.
+    cleared: BTreeSet<RoomId>,
+}
+
+impl Probation {
+    /// That of an account which is made now with the common token, if any loss has ever been accepted.
+    pub fn of_new_account(api: &Api) -> Option<Self> {
+        let probation = Self { registered_ts: now_ms(), cleared: BTreeSet::new() };
+        api.retired_tokens
+            .read(|it| it.keys().any(|key| !key.starts_with("used ")))
+            .then_some(probation)
+    }
+}
+
+/// The name that the operator gives back to whoever has this token.
+pub(crate) fn returned_to(api: &Api, token: &str) -> Option<String> {
+    let mut returned =
+        api.context.settings.client.returned_names.iter().filter_map(|it| it.split_once(':'));
+    returned.find(|it| hash(it.1) == hash(token)).map(|it| it.0.to_lowercase())
+}
+
+/// Refuses an account that has come upon the rooms of another. Call it after learning a user's place in a room, and before acting on that.
+pub(crate) async fn require_own_name(api: &Api, user: &str) -> Result<(), MatrixError> {
+    let probation = api.accounts.table.read(|it| it.get(user)?.probation.clone());
+    let Some(Probation { registered_ts, cleared }) = probation else { return Ok(()) };
+    for room_id in api.users.readable_rooms(user).into_iter().filter(|it| !cleared.contains(it)) {
+        if api.host.has_acted_before(room_id.clone(), user.into(), registered_ts).await? {
+            return Err(MatrixError::forbidden(
+                "this name belonged to an account that the server has lost. If that was yours, \
+                 have the operator add it to `client.returned_names`, and register again",
+            ));
+        }
+        let clear = |it: &mut Probation| it.cleared.insert(room_id);
+        api.accounts.edit(user, move |account| _ = account.probation.as_mut().map(clear)).await?;
+    }
+    Ok(())
+}
