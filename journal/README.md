@@ -189,6 +189,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After one unusual join, the small certificate held a whole chain of memberships](bugs/a-small-certificate-held-a-whole-chain.md).
 - [On a member that had left, a local user's invite never ended](bugs/an-invite-never-ended-on-a-server-that-had-left.md).
 - [A few filtered pages stopped a room for everybody](bugs/filtered-pages-stopped-a-room.md).
+- [After a crash during a join, the user's leave got 200 and the user stayed](bugs/a-leave-after-an-interrupted-join-was-not-made.md).
+- [A member's client stayed in a room for good, if its ban had crossed its new join](bugs/a-removed-member-asked-under-heads-that-it-could-not-read.md).
+- [The cross-check counted a server with an old ban as agreeing, once that had restarted](bugs/a-restarted-server-agreed-although-it-held-a-ban.md).
+- [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
 - [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).
 - [A large file with its newest events first got 429 for ever](bugs/a-large-file-with-its-newest-events-first-got-429-for-ever.md).
@@ -248,6 +252,15 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The inspector gave an all-clear for a room that it could not judge](bugs/the-inspector-cleared-a-room-that-it-could-not-judge.md).
 - [The inspector listed other resets than the audit](bugs/the-inspector-listed-other-resets-than-the-audit.md).
 - [`audit` missed the reset of an entry from before the join](bugs/an-audit-missed-the-reset-of-an-outlier.md).
+- [Whoever held a dead notary's domain could make a member acknowledge a message that it never sent](bugs/a-dead-notary-s-domain-answered-for-it.md).
+- [A resident said that state resolution had undone a join which the resolution kept](bugs/a-join-was-withdrawn-that-the-resolution-kept.md).
+- [A member went on showing words whose redaction it had acknowledged, or had obeyed before a handover](bugs/a-member-ignored-its-own-user-s-redaction.md).
+- [A member showed refused spam, and stopped its timeline, in a room with a policy server](bugs/a-member-lost-track-of-the-policy-server.md).
+- [A member never fetched its feeder's new signing key](bugs/a-member-never-fetched-its-feeder-s-new-key.md).
+- [A member obeyed a kicked user's backdated redaction, which residents ignored](bugs/a-member-obeyed-a-kicked-user-s-redaction.md).
+- [A member's scrollback showed a banned user's state event, repeated events, and left out old redacted messages](bugs/a-member-s-scrollback-differed-from-a-resident-s.md).
+- [A member showed a message that evades a ban](bugs/a-member-showed-a-message-that-evades-a-ban.md).
+- [Absent witnesses stalled a member's whole feed at a kicked moderator's redaction](bugs/absent-witnesses-stalled-a-feed-at-a-redaction.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).
@@ -834,5 +847,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Invites were signed that nobody could accept or decline](bugs/useless-invites-were-signed.md).
 - [A membership with `via` got round the policy server](bugs/via-got-round-the-policy-server.md).
 - [Clients that waited in `/sync` kept all others from sending](bugs/waiting-syncs-took-every-connection.md).
+- [A member whose newest head had vanished could never become a resident, and a suspended one lost its outbox](bugs/vanished-heads-kept-a-member-from-becoming-a-resident.md).
 - [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).
 - [After many knocks, witnesses disagreed about a kicked user's messages, and a member's gap stayed open](bugs/witnesses-disagreed-about-a-long-line-of-knocks.md).

@@ -36,7 +36,7 @@ The same refusal came while the heads were on a branch from before the join. A r
 ## Messages that evade a ban
 
 With seed 47106, the check found such messages in a member's timeline after that ban. Its record is lost, and four further runs of that seed, two of them with fewer kinds of fault, did not break that promise.
-**The bug is open.** A member judges each message once, when it comes, and a resident when it is read. That allows two ways, and it is not known which one that run took.
+It was [fixed later](bugs/a-member-showed-a-message-that-evades-a-ban.md). A member judged each message once, when it came, and a resident when it is read. That allowed two ways, and it is not known which one that run took.
 
 - **A message that came before its ban stays shown.** A test showed that. A client that is told `limited` reads the timeline again, and so gets it after the ban. The check forgets the shown bans at each lost disk.
   Judged without that, two of the four records have 10 and 48 cases. To break the promise as it is judged, one disk must be read twice. By reading, a restart while a loss is still open does that.

@@ -6,7 +6,7 @@
 
 **Cause.** The event was copied to replicas, none of which would ever hold its room.
 
-**Fix.** Only the join's record is copied, which has the event.
+**Fix.** Only the join's record is copied, which has the event. A knock or a decline in a room that is not held has only its rows copied.
 
 **Test.** The scenario `replicas-of-a-member-park-nothing` in `tools/known-issues`.
 

@@ -228,6 +228,7 @@ def banned_server_ends_no_loss_after_a_deletion():
         require(server.membership(room, banned.user) == "ban", f"the wait has ended, the banned user is joined, and the ban gets {server.event(room, ban)}")
 
 
+@must_hold
 def member_obeys_its_own_user_s_redaction():
     """A member's further user redacts its own message, while a cut-off server kicks that user. It is a race, so four users try.
     In the control nobody is kicked."""

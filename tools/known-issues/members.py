@@ -443,6 +443,7 @@ def message_comes_once_after_it_has_left_a_short_timeline():
     require(times == 1 or reader.was_limited, f"the timeline has given the message {times} times, and has never said `limited`")
 
 
+@must_hold
 def scrollback_hides_a_new_name_that_evades_a_ban():
     """A user is banned, and beyond a partition it changes its display name. A member's `messages` must hide that event, as a
     resident's does. In the control the user sends a message."""
@@ -526,6 +527,7 @@ def event_that_a_banned_witness_has_saved_reaches_the_room():
     require(has_come, f"100 s after the heal the room lacks the acknowledged message, and the member says {said}")
 
 
+@must_hold
 def erasure_outlasts_a_handover_on_another_side():
     """A member obeys a redaction on one side of a partition, then reaches only the other side, and becomes a resident there.
     It must not give the words again. In the control it stays a member."""
@@ -616,6 +618,7 @@ def returning_resident_does_not_refuse_its_verified_user():
     require(sent.status == 200, f"the join is verified, and the user's message gets {sent}")
 
 
+@must_hold
 def scrollback_gives_each_event_of_a_wide_fork_once():
     """A room has 2,500 open branches, which dummy events then merge. A member's `messages` must give each event once, as a
     resident's does. In the control there are 500."""

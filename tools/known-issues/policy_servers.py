@@ -227,6 +227,7 @@ def later_policy_server_hides_no_earlier_message():
     require(set(shown.values()) == {2}, f"two messages got 200 while no policy server was in force. So many of them are shown: {shown}")
 
 
+@must_hold
 def member_obeys_a_policy_server_that_was_set_in_a_gap():
     """A policy server is set during a wave of spam, and the feeder gets both at once. In the control it was set before."""
     room = PolicedRoom(is_policed=CONTROL)
@@ -248,6 +249,7 @@ def member_obeys_a_policy_server_that_was_set_in_a_gap():
         require(has_ended, "the member does not catch up")
 
 
+@must_hold
 def refusal_outlasts_becoming_a_resident():
     """A member hides refused spam. The policy server is removed, and the member becomes a resident. In the control it stays a member."""
     room = PolicedRoom()
@@ -275,6 +277,7 @@ def refused_redaction_is_shown_nowhere():
     require(not shown, f"{shown} get the refused event, with its text, in `redacted_because`")
 
 
+@must_hold
 def member_gives_a_message_that_was_redacted_before_its_join():
     """A client of a member scrolls back to before the join. In the control the message is not redacted."""
     with set_up():
@@ -415,6 +418,7 @@ def planned_leave_hides_no_acknowledged_message():
     return f"{len(said)} messages got 200"
 
 
+@must_hold
 def member_is_read_after_it_has_changed_sides():
     """In a partition a member gets a message that nobody reads. Its residents then go, and those of the other side feed it.
     In the control the room has no policy server."""

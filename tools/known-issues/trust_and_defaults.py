@@ -115,6 +115,7 @@ def require_no_erasure(room, member, redaction, target):
     require(content_of(member, room.id, target), "the member has erased a message that all residents keep")
 
 
+@must_hold
 def member_ignores_a_kicked_user_s_redaction():
     """A kicked user backdates a redaction of its neighbour's message, after the moderator has lost its power.
     The residents ignore it, and so must the member. In the control the moderator keeps its power."""
@@ -126,6 +127,7 @@ def member_ignores_a_kicked_user_s_redaction():
     require_no_erasure(room, member, redact(target), target)
 
 
+@must_hold
 def one_resident_cannot_have_a_member_erase_the_owner_s_message():
     """The same with a kicked moderator, the owner's message, and a member that has joined since. The one resident that is
     no witness says that it knows of no kick. In the control the moderator who kicked keeps its power."""
@@ -184,6 +186,7 @@ def require_ban_to_outlast_a_message(is_chosen):
     require(found == "ban", f"after one message from the stuck resident, the banned user's membership on Synapse is {found}")
 
 
+@must_hold
 def member_hides_a_message_that_came_before_the_ban_it_evades():
     """A user speaks on the member's side of a partition, after its ban on the other. After the heal the residents hide that
     message, and so must the member. In the control the member is on the ban's side."""
@@ -207,6 +210,7 @@ def member_hides_a_message_that_came_before_the_ban_it_evades():
     eventually(15, lambda: require(not timeline_has(member, room.id, "evasion"), "a new reader of the member's timeline gets the message"))
 
 
+@must_hold
 def member_hides_a_message_after_an_unmerged_ban():
     """A member has shown a ban from a far branch, which no resident has merged yet. It must not show what the banned user
     says afterwards on the main branch. In the control the ban is on the main branch."""

@@ -44,6 +44,7 @@ from lib.scenarios import (
     FOLDER,
     Background,
     execute,
+    must_hold,
     program,
     require,
     run,
@@ -83,6 +84,7 @@ def require_outbox_is_kept(room, member, change_settings):
     require(has_come, f"the room never gets the acknowledged message, and its own server says {member.state(room.id, event)}")
 
 
+@must_hold
 def turning_the_notaries_off_loses_no_acknowledged_event():
     """One notary acknowledges a member's message during a partition, and loses its disk. The operator turns the room's notaries
     off, so that the member becomes a resident. The room must still get the message. In the control the setting stays."""
@@ -91,6 +93,7 @@ def turning_the_notaries_off_loses_no_acknowledged_event():
     require_outbox_is_kept(room, member, lambda: member.flags.append("--set=witnesses.use_room_notaries=false"))
 
 
+@must_hold
 def naming_no_witnesses_loses_no_acknowledged_event():
     """The same for an operator who stops naming witnesses, and joins again as the log advises."""
     room = Room()
@@ -136,6 +139,7 @@ def replica_recovers_from_a_start_without_its_disk():
     require_alike(group, room, first.say(room))
 
 
+@must_hold
 def join_that_the_resolution_keeps_is_not_withdrawn():
     """A moderator closes a room beside a newcomer's join, and on another branch opens it again, which wins. There are 20 more
     branches, and the newcomer gets the opening last. It must give the owner's state, in which its user is joined. In the control
@@ -163,6 +167,7 @@ def join_that_the_resolution_keeps_is_not_withdrawn():
     require_alike([owner, newcomer], room, patience=45)
 
 
+@must_hold
 def dead_notary_s_domain_gives_no_say():
     """One of three notaries has gone, and a stranger without any key holds its domain. It tells a member that a transaction ID
     has been used. If the member acknowledges that send, the room must get it. In the control nobody holds the domain."""
@@ -207,6 +212,7 @@ def staple_does_not_revive_a_retired_key():
     require(is_refused, "20 s on, the retired key still signs requests, although its server and the notary are up and call it retired")
 
 
+@must_hold
 def member_follows_a_feeder_with_a_new_key():
     """A member needs all three witnesses, so only one resident can feed it. That one gets a new signing key while the member is
     down. In a room of 200 servers it has no reason to call the member, which must still catch up. In the control the key stays."""
@@ -227,6 +233,7 @@ def member_follows_a_feeder_with_a_new_key():
     room.await_calm(member, 45)
 
 
+@must_hold
 def member_becomes_a_resident_although_its_heads_have_vanished():
     """A member's only witness and its feeder go for good, with one message that no other resident has got. Asked to become a
     resident, the member must get there. In the control the others have that message."""
@@ -247,6 +254,7 @@ def member_becomes_a_resident_although_its_heads_have_vanished():
     require(is_resident, f"the join stays at {join_status(member, room.id).get('stage')}, and a send gets {try_send(member, room.id, {})}")
 
 
+@must_hold
 def leave_after_an_interrupted_join_is_made_or_refused():
     """A user leaves and joins again, and its server is killed just after the contact has saved that join. If the user's next leave
     gets 200, the user must be out of the room. In the control nobody is killed."""
@@ -279,6 +287,7 @@ def leave_after_an_interrupted_join_is_made_or_refused():
         require(is_listed("leave", 20), "the leave gets 200, and the user stays in the room")
 
 
+@must_hold
 def repeated_join_is_not_acknowledged_without_a_copy():
     """A server that was meant to be a member is a resident, since its witness lacks the room. Cut off, it refuses a second user's
     join for want of a copy. If the retry gets 200, that join must outlast its disk. In the control the first request is left out."""
@@ -314,6 +323,7 @@ def replicas_outlast_one_lost_disk_after_the_other():
         require_alike(group, room, server.say(room, patience=30))
 
 
+@must_hold
 def cross_check_finds_an_old_ban_after_a_restart():
     """Two notaries and a contact have lacked a ban for over two minutes, and the servers that have it have restarted. A newcomer
     joins on the first side, and then reaches its second contact too. It must learn of the ban. In the control nobody restarts."""
@@ -349,6 +359,7 @@ def older_room_can_be_joined_after_its_maker_has_lost_its_key():
         joining.result()
 
 
+@must_hold
 def member_s_client_learns_of_a_ban_that_crossed_its_join():
     """A user who has left is banned on one resident while the others take its new join. Once its member has learnt that it is out,
     the user's `/sync` must not keep the room as joined. In the control the ban follows the join."""

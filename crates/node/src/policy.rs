@@ -9,7 +9,7 @@ use std::collections::HashSet;
 
 use futures::future::join_all;
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Membership, Position, StateId};
 
 use crate::policy_server::{Approval, Need, POLICY_TYPES, PolicyServer, Question, is_judged};
@@ -67,6 +67,15 @@ pub(crate) fn hide_unapproved(
         Ok(approval)
     };
     events.iter_mut().map(judge).collect()
+}
+
+/// Keeps whether the policy server has signed an event when it was asked.
+pub(crate) fn note_answer(
+    room: &mut LiveRoom,
+    id: &EventId,
+    is_signed: bool,
+) -> Result<(), JobError> {
+    Ok(room.log_mut().put(ANSWERS, id.as_bytes(), &[is_signed.into()])?)
 }
 
 /// The server that must sign a new event.
@@ -169,8 +178,7 @@ impl RoomPolicy {
             Approval::Awaited => room.slot::<Awaited>().0.0.push(question),
             Approval::Unknown => {}
             Approval::Given | Approval::Refused => {
-                let is_signed = u8::from(approval == Approval::Given);
-                room.log_mut().put(ANSWERS, event.id().as_bytes(), &[is_signed])?;
+                note_answer(room, &event.id(), approval == Approval::Given)?;
             }
         }
         Ok(approval)

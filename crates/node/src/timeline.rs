@@ -378,7 +378,11 @@ fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result
     let wanted = match from {
         None => Some(room.end()),
         Some(Token::UpTo(id, print)) => after(&id).filter(|end| fingerprint(room, *end) == print),
-        Some(Token::Below(links)) => links.iter().filter_map(|link| after(&link.id)).max(),
+        Some(Token::Below(links)) => links
+            .iter()
+            .filter(|it| !crate::member::is_given(it))
+            .filter_map(|link| after(&link.id))
+            .max(),
         Some(_) => return Err(expired()),
     };
     // A log that was refilled has another order, so the client begins again.

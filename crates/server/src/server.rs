@@ -9,7 +9,7 @@ use axum::extract::FromRef;
 use roomstate_client::ClientApi;
 use roomstate_event::{Pdu, RoomId, SigningKey};
 use roomstate_federation::{Carrier, Client, Keyring, MatrixError};
-use roomstate_node::author::{Author, AuthorError};
+use roomstate_node::author::{Author, AuthorError, Transaction};
 use roomstate_node::directory::Directory;
 use roomstate_node::feed::Feeds;
 use roomstate_node::intake::Intake;
@@ -250,6 +250,10 @@ impl Server {
     ) -> Result<(Pdu, usize), AuthorError> {
         let save_elsewhere = |event| async move { self.joins.save_as_a_member_would(&event).await };
         room.wait_briefly_until_serving().await;
+        if let Some(txn_id) = txn_id {
+            let transaction = Transaction::of_request(room.room_id(), &draft, txn_id)?;
+            self.members.require_not_owed(room.room_id(), transaction)?;
+        }
         if self.joins.is_pending_for(room.room_id(), &draft.sender).await? {
             return Err(join::Joins::still_fetching().into());
         }

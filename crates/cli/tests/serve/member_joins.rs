@@ -724,3 +724,51 @@ fn the_answers_and_links_of_a_member_hold_while_it_lacks_the_event_as_a_resident
     assert_eq!(node.get(&unknown).status, 404);
     assert_eq!(ask(format!("state/{}", EventId::from_bytes([7; 32]))).status, 404);
 }
+
+#[test]
+fn a_membership_does_not_end_if_a_user_joins_while_its_last_page_is_fetched() {
+    let cast = Cast::new(room_of(20), 0, &[None, None]);
+    let (node, via) = (cast.newcomer(&[&cast.rogues[1].name], 1), [&cast.rogues[0].name]);
+    cast.join(&node, &via, "verified");
+    let state = || node.get(&cast.path("state?inline=false"));
+    eventually(|| state().json["member"]["unconfirmed"] == 0);
+    let (release, released) = watch::channel(false);
+    for rogue in &cast.rogues {
+        let released = released.clone();
+        rogue.script.start_over();
+        rogue.on("page", move |exchange| {
+            let mut released = released.clone();
+            async move {
+                drop(released.wait_for(|it| *it).await);
+                exchange.answer().await
+            }
+        });
+    }
+    let set = |user, membership| {
+        let body = json!({"user_id": node.user(user), "membership": membership, "txn_id": "1"});
+        node.post(&cast.path("membership"), &body.to_string()).status
+    };
+    eventually(|| set("new", "leave") == 200);
+    eventually(|| cast.rogues.iter().any(|it| !it.script.asked("page").is_empty()));
+
+    let join = json!({"user": node.user("second"), "via": via, "until": "verified"}).to_string();
+    let join = || node.post(&cast.path("join?stream=false"), &join);
+    let events = || cast.rogues[1].server().rooms()[0].summary().resolved;
+    let (before, delivered) = (events(), cast.rogues[1].script.asked("deliver").len());
+    std::thread::scope(|scope| {
+        scope.spawn(|| eventually(|| join().status == 200));
+        eventually(|| events() > before);
+        release.send_replace(true);
+    });
+    eventually(|| {
+        let state = state();
+        assert_ne!(state.status, 403);
+        state.json["member"]["unconfirmed"] == 0
+    });
+    let joins = cast.rogues.iter().flat_map(|it| it.script.asked("make_join")).count();
+    let deliveries = cast.rogues[1].script.asked("deliver").len();
+    assert!(
+        joins == 0 || deliveries == delivered,
+        "the membership has ended under the second join"
+    );
+}

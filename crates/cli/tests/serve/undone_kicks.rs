@@ -4,6 +4,7 @@
 use axum::Json;
 use axum::response::IntoResponse;
 use roomstate_event::EventId;
+use roomstate_protocol::feed::wire::Shown;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, eventually};
@@ -188,4 +189,20 @@ fn a_member_ignores_a_kicked_moderator_s_redaction_that_it_gets_before_the_kick(
     }
     stage.member.start();
     assert!(!stage.has_erased());
+}
+
+#[test]
+fn a_feed_goes_on_while_the_witnesses_do_not_judge_a_redaction() {
+    let mut stage = Stage::new();
+    stage.spoil_witnesses(false);
+    stage.kick();
+    stage.set_senior_s_level(0);
+    stage.settle();
+    stage.redact(stage.target);
+    assert!(!stage.has_erased());
+
+    for witness in &stage.cast.rogues {
+        witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
+    }
+    eventually(|| stage.has_erased());
 }

@@ -16,6 +16,7 @@ use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
 use roomstate_protocol::parents::Ancestors;
 use roomstate_room::Position;
 
+use crate::policy::RoomPolicy;
 use crate::rooms::require_not_stuck;
 use crate::{JobError, LiveRoom};
 
@@ -44,6 +45,8 @@ pub(super) struct Round {
     left_out: usize,
     /// Whether the heads leave events out only to spare the witnesses, so that the next round is due.
     pub lags: bool,
+    /// Whether the room has a policy entry.
+    pub has_policy: bool,
     /// What was packed last. Members are served in several groups, as their witnesses answer.
     bodies: Mutex<VecDeque<(Lack, Body)>>,
 }
@@ -90,6 +93,7 @@ impl Round {
             unmerged_ms,
             left_out,
             lags,
+            has_policy: RoomPolicy::of_present(room)?.is_some(),
             bodies: Mutex::default(),
         })
     }

@@ -54,6 +54,8 @@ pub(super) struct Application {
     pub held: Heads,
     /// The member does not wait for unmerged events that were sent before this.
     pub since_ms: i64,
+    /// Whether the member is to be told once the room gets a policy entry, which may come in a gap.
+    pub awaits_policy: bool,
     /// It is dropped if there is no place for the member.
     pub granted: oneshot::Sender<mpsc::Receiver<Pieces>>,
 }
@@ -64,6 +66,7 @@ struct OpenFeed {
     witnesses: Vec<ServerName>,
     held: Heads,
     since_ms: i64,
+    awaits_policy: bool,
     /// The unmerged events that the member has been sent or does not need, from its first round on.
     unmerged: Option<Heads>,
     out: mpsc::Sender<Pieces>,
@@ -139,7 +142,8 @@ impl Publishing {
     }
 
     fn consider(&mut self, application: Application) {
-        let Application { sender, mut subscriber, held, since_ms, granted } = application;
+        let Application { sender, mut subscriber, held, since_ms, awaits_policy, granted } =
+            application;
         subscriber.witnesses.sort_by_cached_key(|it| self.feeds.failed_witnesses.contains(it));
         // A server needs one feed. It asks again when it has given up on the old connection.
         let earlier = self.outlets.iter().find(|(_, outlet)| outlet.sender.name == sender.name);
@@ -150,7 +154,16 @@ impl Publishing {
         let (unmerged, witnesses) = (None, subscriber.witnesses.clone());
         self.outlets.insert(
             id,
-            OpenFeed { sender, witnesses, held, since_ms, unmerged, out, is_packing: false },
+            OpenFeed {
+                sender,
+                witnesses,
+                held,
+                since_ms,
+                awaits_policy,
+                unmerged,
+                out,
+                is_packing: false,
+            },
         );
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
@@ -317,6 +330,15 @@ impl Publishing {
                 self.tell(input);
             }
             Done::Updates(round, all) => {
+                for ((id, _), _) in all.iter().filter(|_| round.has_policy) {
+                    if self
+                        .outlets
+                        .get_mut(id)
+                        .is_some_and(|it| std::mem::take(&mut it.awaits_policy))
+                    {
+                        self.send(*id, [Message::HasPolicy.to_bytes().into(), Bytes::new()]);
+                    }
+                }
                 let served = all.into_iter().filter_map(|(to, it)| self.send_update(to, it));
                 let served = served.collect();
                 self.pack_unmerged(&round, served);

@@ -95,7 +95,14 @@ pub(super) async fn feed(
     let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
     let since_ms = since_ms.unwrap_or(joined_ms);
     let (granted, grant) = oneshot::channel();
-    let application = Application { sender, subscriber, held: held.into(), since_ms, granted };
+    let application = Application {
+        sender,
+        subscriber,
+        held: held.into(),
+        since_ms,
+        awaits_policy: follows_policy && !has_policy,
+        granted,
+    };
     feeds.apply(&room, application);
     let Ok(mut messages) = grant.await else {
         let full = MatrixError::from(JobError::overloaded("this resident feeds all that it can"));

@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use roomstate_certificate::{Invalid, Signed};
-use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{
     Client, ClientError, Keyring, Lane, MatrixError, Request, Response, escape,
 };
@@ -31,6 +31,26 @@ pub async fn ask_for_template(
         client.get(resident, path).lane(Lane::Join).timeout(Timers::DEFAULT.join.join_request);
     let request = request.max_response_bytes(MAX_TEMPLATE_BYTES);
     request.send_patiently(Timers::DEFAULT.matrix.slowest_answer).await?.json().await
+}
+
+/// What a template cites.
+#[derive(serde::Deserialize)]
+pub(super) struct Cited {
+    pub prev_events: Vec<EventId>,
+    pub auth_events: Vec<EventId>,
+}
+
+/// What a server would build the leave of a join's user on. That leave is never signed.
+pub(super) async fn cited_by_leave(
+    client: &Client,
+    server: &ServerName,
+    join: &Pdu,
+) -> Result<Cited, ClientError> {
+    let (subject, query) =
+        (("leave", &join.room_id().into(), join.sender()), TemplateQuery::default());
+    let template = ask_for_template(client, server, subject, &query).await?;
+    serde_json::from_str(template.event.get())
+        .map_err(|it| ClientError::BadResponse(it.to_string()))
 }
 
 /// Hands a signed join to a resident. Nothing in the welcome has been checked.

@@ -9,13 +9,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::{now, now_ms};
+use roomstate_federation::{ClientError, now, now_ms};
 use roomstate_protocol::join::cross_check::{Believed, Opinion, Questioning, add_referred};
 use roomstate_protocol::join::{ChosenBy, Failure, Referral, TemplateQuery};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Join, JoinStatus, Parts, SavedJoin, Stage, Withdrawal, client, membership, refusals};
+use crate::errors::HAS_LEFT;
 use crate::member::Member;
 use crate::witness::Inquiry;
 
@@ -212,7 +213,40 @@ impl CrossCheck<'_> {
             let lacked = witnesses.clocks().age_of(&reply.signed.signature, now()).restrictions;
             (reply.signed.statement, lacked)
         });
-        questioning.hear(answer, now().time, TIMERS)
+        let has_no_time = matches!(answer, Ok((_, Duration::MAX)));
+        match questioning.hear(answer, now().time, TIMERS) {
+            Opinion::Agrees if has_no_time => Box::pin(self.compare_parents(name)).await,
+            opinion => opinion,
+        }
+    }
+
+    /// A server that has restarted no longer knows how long our heads have lacked what it has. It objects if a
+    /// fresh feed does not bring the events that it builds on.
+    async fn compare_parents(&self, name: &ServerName) -> Opinion {
+        let cited = client::cited_by_leave(&self.parts.client, name, &self.event).await;
+        let parents = match cited {
+            Ok(cited) => cited.prev_events,
+            // It has our own ban, or the notaries have yet to tell us of a removal.
+            Err(ClientError::Refused(it)) if it.status == 403 && !it.has(HAS_LEFT) => Vec::new(),
+            // It is out of the room or stuck, and has still signed the same state.
+            Err(_) => return Opinion::Agrees,
+        };
+        let began = Instant::now();
+        while began.elapsed() < TIMERS.feed.member_read_only {
+            let reached = self.member.ancestors_among(&parents, &self.member.heads()).await;
+            let is_in = self.member.has_join_of(self.event.sender()).await;
+            match (reached, is_in) {
+                (_, Ok(false)) => return Opinion::Agrees,
+                (Ok(reached), _) if !parents.is_empty() && reached.len() == parents.len() => {
+                    return Opinion::Agrees;
+                }
+                (Ok(_), Ok(true)) if !self.member.status().stale => {
+                    sleep(TIMERS.feed.member_gap).await
+                }
+                _ => return Opinion::Unknown,
+            }
+        }
+        Opinion::Objects
     }
 
     async fn note_objection(&self, by: &ServerName, believed: &Believed) {

@@ -2,9 +2,9 @@
 //!
 //! Such a user is in the room, whatever that copy says. It may be the copy from before a leave.
 
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 
-use super::{JoinStatus, Joins, Stage};
+use super::{JoinStatus, Joins, MAX_CONTACTS, Stage, saved};
 use crate::rooms::remaining_without_us;
 use crate::{JobError, LiveRoom, Priority};
 
@@ -31,6 +31,24 @@ impl Joins {
         let Some(room) = pending.and(self.rooms.get(room_id)) else { return Ok(()) };
         let remaining = room.run(Priority::Live, remaining_without_us).await?;
         remaining.is_empty().then_some(()).ok_or_else(Self::still_fetching)
+    }
+
+    /// The servers through which a user leaves, if a join of its was signed and never verified. A resident may
+    /// have taken that, and this server would not know.
+    pub async fn takers_of_unverified(
+        &self,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<Vec<ServerName>, JobError> {
+        let is_in = self.members.taking_part(room_id).is_some()
+            || self.rooms.get(room_id).is_some() && self.left_room(room_id).await?.is_none();
+        if is_in || saved::signed_joins(&self.parts.records, room_id, user).await?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let earlier = self.get(room_id).ok().and_then(|it| it.saved()).ok_or_else(|| {
+            JobError::unavailable("a join of that user may have been taken: finish it, or leave `via` a server in the room")
+        })?;
+        Ok(earlier.residents.into_iter().rev().take(MAX_CONTACTS).collect())
     }
 
     fn unfinished(&self, room_id: &RoomId) -> Option<JoinStatus> {

@@ -20,9 +20,7 @@ use super::{
 };
 use super::{cross_check, erasure, feeders};
 use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
-use crate::member::{
-    Beginning, Member, Seed, Successor, hand_own_events_to, remove_whole_state, seed_while_there,
-};
+use crate::member::{Beginning, Member, Seed, Successor, remove_whole_state, seed_while_there};
 use crate::{JobError, Standing, errors};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
@@ -478,7 +476,7 @@ async fn stages_2_and_3(
         } else if let Some(room) = joins.rooms.get(&join.room_id) {
             // A membership is suspended while the settings give it no witnesses.
             joins.members.end(&join.room_id, Successor::Other).await?;
-            hand_own_events_to(&room, &joins.parts.records).await?;
+            joins.members.hand_own_events_now(&room).await?;
         }
         // Whoever waits for this stage hears nothing after it, and the user may be out by now.
         if let Some(room) = joins.rooms.get(&join.room_id)

@@ -5,11 +5,9 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_protocol::Timers;
-use roomstate_protocol::join::TemplateQuery;
-use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{Joins, MAX_CONTACTS, client, refusals};
@@ -23,11 +21,6 @@ enum Answer {
     Unknown,
     In,
     Out,
-}
-
-#[derive(Deserialize)]
-struct Template {
-    auth_events: Vec<EventId>,
 }
 
 impl Joins {
@@ -121,13 +114,10 @@ impl Joins {
         join: &Pdu,
         name: &ServerName,
     ) -> Option<Answer> {
-        let (subject, query) = (("leave", room.room_id(), join.sender()), TemplateQuery::default());
-        let template =
-            match client::ask_for_template(&self.parts.client, name, subject, &query).await {
-                Err(ClientError::Refused(it)) if it.status == 403 => return Some(Answer::Out),
-                template => template.ok()?,
-            };
-        let Template { auth_events } = serde_json::from_str(template.event.get()).ok()?;
+        let auth_events = match client::cited_by_leave(&self.parts.client, name, join).await {
+            Err(ClientError::Refused(it)) if it.status == 403 => return Some(Answer::Out),
+            cited => cited.ok()?.auth_events,
+        };
         let user = join.sender().to_owned();
         let compare = move |room: &mut LiveRoom| {
             let mut known = auth_events.iter().filter_map(|id| room.position(id));

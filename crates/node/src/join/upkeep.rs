@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::newcomer::holders_of;
 use super::parts::Parts;
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
-use crate::rooms::{idle, is_removed_behind_gap, membership_of};
+use crate::rooms::{idle, is_kept_by_resolution, is_removed_behind_gap, membership_of};
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -162,6 +162,9 @@ pub(crate) fn loss_of_membership(
         let reason = || format!("an event that waits for its ancestors has removed {user}");
         let is_removed = is_ours && is_merged && is_removed_behind_gap(room)?;
         return Ok(is_removed.then(|| (Withdrawal::Removed, reason())));
+    }
+    if entry.is_none() && is_kept_by_resolution(room, Some(user))? {
+        return Ok(None);
     }
     if removal.is_none() && !is_merged {
         match room.present().check(join) {

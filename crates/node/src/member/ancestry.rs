@@ -96,7 +96,7 @@ impl Inner {
         let question = (room_path(self.create.room_id(), "ancestry"), request);
         let named = |witness, answer: Vec<bool>| (witness, answer);
         let asking = self.services.ask_until_alike(
-            &self.policy,
+            (&self.policy, Some(self)),
             (&prompt, hedge),
             question,
             named,
@@ -116,33 +116,22 @@ impl Inner {
         read: impl Fn(Response) -> T + Sync,
     ) -> Result<T, MemberError> {
         let question = (room_path(self.create.room_id(), endpoint), body);
-        Ok(self.services.agreeing_answers(&self.policy, question, read, T::eq).await?.0)
+        let (whom, read) = ((&*self.policy, Some(self)), |_, response| read(response));
+        Ok(self
+            .services
+            .ask_until_alike(whom, (&[], Duration::ZERO), question, read, T::eq)
+            .await?
+            .0)
     }
 }
 
 impl Services {
     /// The first answer that `threshold` witnesses give alike, with the others that are like it.
-    pub(super) async fn agreeing_answers<Response: DeserializeOwned, T>(
+    /// For the time `hedge` it asks the witnesses `first` alone, if those are enough. Without a `member`, the
+    /// caller must see to it that their word counts.
+    pub(super) async fn ask_until_alike<Response: DeserializeOwned, T>(
         &self,
-        policy: &Policy,
-        question: (String, &(impl Serialize + Sync)),
-        read: impl Fn(Response) -> T + Sync,
-        are_alike: impl Fn(&T, &T) -> bool,
-    ) -> Result<(T, Vec<T>), MemberError> {
-        self.ask_until_alike(
-            policy,
-            (&[], Duration::ZERO),
-            question,
-            |_, response| read(response),
-            are_alike,
-        )
-        .await
-    }
-
-    /// The same, but for the time `hedge` it asks the witnesses `first` alone, if those are enough.
-    async fn ask_until_alike<Response: DeserializeOwned, T>(
-        &self,
-        policy: &Policy,
+        (policy, member): (&Policy, Option<&Inner>),
         (first, hedge): (&[ServerName], Duration),
         (path, body): (String, &(impl Serialize + Sync)),
         read: impl Fn(ServerName, Response) -> T + Sync,
@@ -155,7 +144,12 @@ impl Services {
             let request = self.client.post(&witness, &path).json(body).lane(Lane::Join);
             let request = request.timeout(TIMERS.feed.member_stale);
             let sending = request.max_response_bytes(MAX_ANSWER_BYTES).send();
-            async { sending.await?.json().await.map(|response| read(witness, response)) }
+            async {
+                if let Some(member) = member {
+                    member.require_voice(&witness).await?;
+                }
+                sending.await?.json().await.map(|response| read(witness, response))
+            }
         });
         requests.hedging_after(hedge).until_alike(policy.threshold(), are_alike).await.ok_or_else(
             || MemberError::unanswered("too few of this server's witnesses have answered alike"),

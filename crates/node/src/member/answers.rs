@@ -207,7 +207,7 @@ impl Member {
         {
             return Err(MemberError::Removed);
         }
-        let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
+        let (ref at, state_hash) = progress.last_state().ok_or(MemberError::Stopping)?;
         let wanted = Wanted { from: anchor.claim.links(), held: &[], limit: 1, at, state_hash };
         self.page(wanted).await?.events.pop().ok_or(MemberError::UnknownEvent)
     }

@@ -6,6 +6,7 @@ use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::feed::wire::BannedRequest;
 
+use super::residents::Miss;
 use super::{Member, MemberError, TIMERS};
 
 /// Enough for some 400,000 user IDs.
@@ -40,10 +41,9 @@ impl Member {
         at: &At,
         sender: Option<&str>,
     ) -> Result<Vec<String>, MemberError> {
-        let request = &BannedRequest { at: at.clone().into(), sender: sender.map(Into::into) };
         let ask = async |witness: ServerName| {
-            let request = self.post(&witness, "banned", request).max_response_bytes(MAX_LIST_BYTES);
-            Ok(request.send().await?.json::<Vec<String>>().await?)
+            self.require_voice(&witness).await?;
+            self.ask_for_banned(witness, at, sender).await
         };
         let (mut users, mut witnesses) = (BTreeSet::new(), Vec::from_iter(self.witnesses()));
         for _ in 0..self.policy.threshold() {
@@ -53,5 +53,26 @@ impl Member {
             users.extend(listed);
         }
         Ok(users.into_iter().collect())
+    }
+
+    /// All banned users, by one resident's word. In a heal all members ask, so the witnesses are spared.
+    pub(super) async fn banned_as_a_resident_says(
+        &self,
+        at: &At,
+    ) -> Result<Vec<String>, MemberError> {
+        let residents = self.before_witnesses(self.contacts.lock().for_a_gap());
+        let ask = |resident| self.ask_for_banned(resident, at, None);
+        Ok(self.ask_in_order(residents, TIMERS.feed.member_gap_hedge, ask).await?.1)
+    }
+
+    async fn ask_for_banned(
+        &self,
+        server: ServerName,
+        at: &At,
+        sender: Option<&str>,
+    ) -> Result<Vec<String>, Miss> {
+        let request = BannedRequest { at: at.clone().into(), sender: sender.map(Into::into) };
+        let request = self.post(&server, "banned", &request).max_response_bytes(MAX_LIST_BYTES);
+        Ok(request.send().await?.json().await?)
     }
 }

@@ -280,8 +280,10 @@ async fn ask_for_place(member: &Member, witness: ServerName) -> Outcome {
         Ok(Place::Residents(residents)) => {
             Outcome::Input(Input::Referred(witness, member.others(residents)))
         }
-        Ok(Place::Removed(last)) => Outcome::Removed(witness, last),
-        Err(_) => Outcome::Nothing,
+        Ok(Place::Removed(last)) if member.require_voice(&witness).await.is_ok() => {
+            Outcome::Removed(witness, last)
+        }
+        _ => Outcome::Nothing,
     }
 }
 
@@ -386,13 +388,18 @@ async fn check(
         ours.take(MAX_WITNESSES).map(|it| member.policy.client.obtain_key(&it.server, &it.key_id));
     tokio::join!(keyring.prepare_for_answer(feeder), join_all(Vec::from_iter(fetches)));
 
-    let (member, feeder) = (member.clone(), feeder.clone());
+    let (member, sender, feeder) = (member.clone(), feeder, feeder.clone());
     let checking = crate::blocking::spawn(move || {
         let began = now().time;
         let checked = member.check_update(&feeder, signatures, update)?;
         Ok((checked, now().since(began)))
     });
-    checking.await?
+    let checked = checking.await?;
+    // The feeder may have a new key.
+    if checked.is_err() {
+        keyring.refetch(sender).await;
+    }
+    checked
 }
 
 impl Inner {
@@ -541,6 +548,10 @@ fn take(
     if how == Move::Jump {
         member.doubt_own_joins();
         view.progress.own.note_jump();
+    }
+    // The state decides from here on, also if the feeder's side has never had those bans.
+    if unmerged == 0 {
+        view.progress.unmerged_bans.clear();
     }
     let heads = events.iter().filter(|event| finding.at.events().contains(&event.pdu.id()));
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);

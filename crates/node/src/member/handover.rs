@@ -4,15 +4,18 @@ use std::collections::BTreeSet;
 use std::io;
 
 use roomstate_event::EventId;
+use roomstate_federation::now;
 use roomstate_store::Database;
+use tokio::time::sleep;
 
 use super::ending::{Ending, Handover};
 use super::entries::{Row, blank_at, entry_at};
 use super::extent::LARGEST_GAP;
-use super::progress::{Progress, ids_of};
+use super::progress::{OWED, Progress, ids_of};
 use super::timeline::{has_had, prune};
-use super::{Inner, Member, View, links, outgoing, own_copies};
+use super::{Inner, Member, TIMERS, View, links, outgoing};
 use crate::keys::Verified;
+use crate::policy_server::Approval;
 use crate::rooms::member_erasures;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
@@ -30,6 +33,10 @@ struct Survey {
     blanks: BTreeSet<EventId>,
     /// The events that the room lacked at the last look, each with its position if it came unmerged.
     lacked: Vec<(EventId, Option<u64>)>,
+    /// The events that the policy server has refused.
+    refused: Vec<EventId>,
+    /// Whether no feed can move the member's heads, which may have vanished with their holders.
+    is_stranded: bool,
 }
 
 /// Whether a room may take over, by what it has of the member's events.
@@ -46,15 +53,23 @@ impl Member {
     /// Lets the room take over, once it has caught up and holds all that this member has reported.
     pub async fn hand_over_to(&self, room: &RoomHandle) {
         let (mut summaries, mut views, mut survey) = (room.watch(), self.view.subscribe(), None);
+        let mut fed_at = now().time;
         while self.is_in_charge() {
             summaries.mark_unchanged();
             views.mark_unchanged();
-            if room.summary().standing.is_serving() {
-                survey = self.try_to_hand_over(room, survey.unwrap_or_default()).await.ok();
+            let is_serving = room.summary().standing.is_serving();
+            if !is_serving || !self.status().read_only {
+                fed_at = now().time;
+            }
+            if is_serving {
+                let is_stranded = now().since(fed_at) >= TIMERS.feed.member_stale;
+                let so_far = Survey { is_stranded, ..survey.unwrap_or_default() };
+                survey = self.try_to_hand_over(room, so_far).await.ok();
             }
             tokio::select! {
                 _ = summaries.changed() => {}
                 _ = views.changed() => {}
+                () = sleep(TIMERS.feed.feed_round) => {}
             }
         }
     }
@@ -64,13 +79,12 @@ impl Member {
         room: &RoomHandle,
         mut survey: Survey,
     ) -> Result<Survey, JobError> {
-        let records = &self.services.context.records;
         // Our users need not wait for the bulk of the work.
         while survey.until + READ_AT_ONCE < self.view.borrow().progress.timeline.next {
             survey = self.read_on(survey).await?.0;
         }
         let _no_more_events = self.authoring.lock().await;
-        own_copies::hand_to(room, records).await?;
+        self.services.hand_own_events_to(room).await?;
         let (mut survey, view) = self.read_on(survey).await?;
         let seen = (view.progress.head_ids(), view.progress.timeline);
         if survey.until < seen.1.next {
@@ -98,6 +112,11 @@ impl Member {
             for position in start..survey.until {
                 survey.blanks.extend(blank_at(member, database, position)?.map(|link| link.id));
                 let Some(entry) = entry_at(member, database, position)? else { continue };
+                let approval =
+                    Row::of(member, database, &entry.event.pdu.id())?.and_then(|it| it.approval());
+                survey
+                    .refused
+                    .extend((approval == Some(Approval::Refused)).then(|| entry.event.pdu.id()));
                 survey.lacked.push((entry.event.pdu.id(), entry.is_unmerged.then_some(position)));
             }
             Ok((survey, view.clone()))
@@ -108,13 +127,21 @@ impl Member {
 
 impl Progress {
     /// No ending but a refutation lets a room take over that may lack a ban which the member has shown.
-    fn readiness(&self, unmerged: &[EventId], has: impl Fn(&EventId) -> bool) -> Readiness {
+    fn readiness(
+        &self,
+        unmerged: &[EventId],
+        is_stranded: bool,
+        has: impl Fn(&EventId) -> bool,
+    ) -> Readiness {
         let has_all = |ids: &[EventId]| ids.iter().all(&has);
         let (has_heads, has_bans) = (has_all(&self.head_ids()), has_all(&self.ban_heads));
         // A server that was removed may never get more than the ancestors of its removal.
         let has_removal = self.last_readable.as_ref().is_none_or(|(last, _)| has_all(last));
         match &self.ending {
             None if has_heads && has_all(unmerged) => Readiness::Continues,
+            None if is_stranded && has_bans && self.unmerged_bans.values().all(&has) => {
+                Readiness::BeginsAnew
+            }
             Some(Ending::Removed(_) | Ending::Lost) if has_heads => Readiness::Continues,
             Some(Ending::Removed(_)) if has_removal || has_bans => Readiness::BeginsAnew,
             Some(Ending::Lost) if has_bans => Readiness::BeginsAnew,
@@ -129,20 +156,22 @@ impl Progress {
 fn take_over(
     room: &mut LiveRoom,
     View { progress, outbox, .. }: View,
-    Survey { until, blanks, lacked }: &mut Survey,
+    Survey { until, blanks, lacked, refused, is_stranded }: &mut Survey,
 ) -> Result<Option<Handover>, JobError> {
     lacked.retain(|(id, _)| room.position(id).is_none());
     // A room that got one of these only after the handover would show it a second time.
     let unmerged = lacked.iter().filter(|it| it.1.is_some_and(|at| at + HANDED_OVER >= *until));
     let unmerged = Vec::from_iter(unmerged.map(|it| it.0));
-    let readiness = progress.readiness(&unmerged, |id| room.position(id).is_some());
+    let readiness = progress.readiness(&unmerged, *is_stranded, |id| room.position(id).is_some());
     member_erasures::hand_to(room)?;
     if readiness == Readiness::Lacking {
         return Ok(None);
     }
+    refused.iter().try_for_each(|id| crate::policy::note_answer(room, id, false))?;
     let committed = outgoing::committed(&outbox);
     for (index, event) in outbox.into_iter().map(|event| event.pdu).enumerate() {
         if room.position(&event.id()).is_none()
+            && event.prev_events().iter().all(|id| room.holds(id))
             && (index < committed || room.present().check(&event).is_ok())
         {
             let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
@@ -182,6 +211,14 @@ fn end_timeline(
         };
         unseen.extend(is_new.then_some(id));
     }
+    // Those whose parents the room lacks wait outside it.
+    for event in view.outbox[..outgoing::committed(&view.outbox)].iter().map(|it| &it.pdu) {
+        database.put(
+            OWED,
+            &member.tables.key(event.id().as_bytes()),
+            event.to_json().as_bytes(),
+        )?;
+    }
     let extent = &mut view.progress.timeline;
     let (first, mut events) =
         (extent.first.max(extent.next.saturating_sub(HANDED_OVER)), Vec::new());
@@ -209,14 +246,19 @@ mod tests {
         let rooms: [&[_]; 4] = [&[], &[removal], &[ban], &[ban, head]];
         let table = [
             (None, [Lacking, Lacking, Lacking, Continues]),
+            (None, [Lacking, Lacking, BeginsAnew, Continues]),
             (Some(Ending::Lost), [Lacking, Lacking, BeginsAnew, Continues]),
             (Some(Ending::Removed(None)), [Lacking, BeginsAnew, BeginsAnew, Continues]),
             (Some(Ending::Refuted), [BeginsAnew; 4]),
         ];
-        for (ending, expected) in table {
+        for (row, (ending, expected)) in table.into_iter().enumerate() {
+            let is_stranded = row > 0;
             let (ban_heads, last_readable) = (vec![ban], Some((vec![removal], String::new())));
             let progress = Progress { ending, ban_heads, last_readable, ..Progress::at_head(head) };
-            assert_eq!(rooms.map(|room| progress.readiness(&[], |id| room.contains(id))), expected);
+            assert_eq!(
+                rooms.map(|room| progress.readiness(&[], is_stranded, |id| room.contains(id))),
+                expected
+            );
         }
     }
 }

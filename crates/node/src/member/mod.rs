@@ -46,7 +46,9 @@ mod removal;
 mod residents;
 mod resting;
 mod restored;
+mod second_look;
 mod sending;
+mod suspects;
 mod timeline;
 mod transactions;
 mod undone_kicks;
@@ -78,13 +80,13 @@ pub(crate) use self::ending::Successor;
 pub use self::error::MemberError;
 pub(crate) use self::extent::Cursor;
 use self::outgoing::Outgoing;
-pub(crate) use self::own_copies::hand_to as hand_own_events_to;
+pub(crate) use self::paging::is_given;
 use self::progress::{OUTBOX, OWED, Part, Progress, Tables};
 pub use self::reading::{Snapshot, StoredEvent};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
-use crate::author::retries::{Refusals, Turns};
+use crate::author::retries::{Refusals, Transaction, Turns};
 use crate::keys::RoomKeys;
 use crate::recent_failures::RecentFailures;
 use crate::rooms::{Context, Heard, member_erasures};
@@ -115,6 +117,8 @@ struct Services {
     places: resting::Places,
     /// The feeders that some room has lately hung up on.
     failed_feeders: RecentFailures,
+    /// By held room, the transactions of the events from a membership whose parents it lacks.
+    owed_to_rooms: Mutex<BTreeMap<RoomId, Vec<Transaction>>>,
 }
 
 /// What a verified join has established.
@@ -206,6 +210,8 @@ struct View {
     outbox: Vec<Outgoing>,
     /// How many others of our events the heads do not lead to.
     owed: usize,
+    /// The version of the list of events that need a second look, unless that is known to need none now.
+    second_looks: Option<u64>,
 }
 
 /// How this server stands in a room of which it is a member.
@@ -271,6 +277,7 @@ impl Members {
             quiet: quiet::QuietList::new(count, threshold),
             places: resting::Places::default(),
             failed_feeders: RecentFailures::default(),
+            owed_to_rooms: Mutex::default(),
         });
         let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
         for (create, mut progress, outbox) in stored {
@@ -315,7 +322,7 @@ impl Members {
         // One after another, since each takes a thread to read its rows.
         services.context.stop.spawn(async move {
             for member in all {
-                member.count_owed().await;
+                member.resume_work().await;
             }
         });
         for (index, witness) in
@@ -374,7 +381,7 @@ impl Members {
         member.store_beginning();
         self.insert(member.clone());
         member.start();
-        member.spawn(member.clone().count_owed());
+        member.spawn(member.clone().resume_work());
         if member.is_restored() {
             member.spawn(restored::outlive_loss(member.clone()));
         }
@@ -457,6 +464,7 @@ impl Members {
             heard: BTreeMap::new(),
             outbox,
             owed: 0,
+            second_looks: None,
         }
     }
 
@@ -492,6 +500,7 @@ impl View {
             heard: BTreeMap::new(),
             outbox,
             owed: 0,
+            second_looks: None,
         }
     }
 }
@@ -707,11 +716,23 @@ impl Member {
                 () = gaps::keep_filling(&member, Part::Old) => {}
                 () = blanks::keep_fetching(&member) => {}
                 () = owed::keep_watch(&member) => {}
+                () = second_look::keep_looking(&member) => {}
             }
         };
         self.spawn(taking_part);
         self.spawn(delivery::keep_offering(self.clone()));
         self.spawn(redactions::keep_scrubbing(self.clone()));
+    }
+
+    /// Wakes the tasks for which an earlier run or membership has left work.
+    async fn resume_work(self) {
+        let count = |member: &Inner, database: &mut Database, view: &mut View| {
+            if member.tables.count(database, progress::SECOND_LOOKS)? > 0 {
+                view.second_looks.get_or_insert(0);
+            }
+            member.tables.count(database, OWED).map(|count| view.owed = count)
+        };
+        let _ = self.write(count).await;
     }
 
     /// Runs a task until it ends, the membership is forgotten or the server stops.

@@ -3,7 +3,7 @@
 use futures::StreamExt;
 use roomstate_certificate::{Claim, Freshness, Signed};
 use roomstate_event::ServerName;
-use roomstate_federation::ClientError;
+use roomstate_federation::{ClientError, now};
 use roomstate_protocol::join::ChosenBy;
 use roomstate_protocol::join::cross_check::Believed;
 use tokio::time::{sleep, timeout};
@@ -45,13 +45,40 @@ impl Inner {
         if self.chosen_by() == ChosenBy::Operator || self.first_recipients().contains(witness) {
             return Ok(());
         }
-        let refusal = || JobError::unavailable("that notary does not follow the room").into();
-        let believed = self.believed().ok_or_else(refusal)?;
+        let (signed, believed) = self.statement_on_heads(witness).await?;
+        shows_following(&signed, &believed).then_some(()).ok_or_else(not_following)
+    }
+
+    /// Refuses unless a witness's unsigned answers count. Anybody may hold a dead notary's domain, so a notary
+    /// must have signed our heads lately.
+    pub(super) async fn require_voice(&self, witness: &ServerName) -> Result<(), ClientError> {
+        if self.services.convictions.is_convicted(witness) {
+            return Err(not_following());
+        }
+        let proven_at = self.contacts.lock().proven_notaries.get(witness).copied();
+        if self.chosen_by() == ChosenBy::Room
+            && proven_at.is_none_or(|at| now().since(at) >= TIMERS.feed.member_clocks)
+            && !self.first_recipients().contains(witness)
+        {
+            Box::pin(self.statement_on_heads(witness)).await?;
+            self.contacts.lock().proven_notaries.insert(witness.clone(), now().time);
+        }
+        Ok(())
+    }
+
+    async fn statement_on_heads(
+        &self,
+        witness: &ServerName,
+    ) -> Result<(Signed, Believed), ClientError> {
+        let believed = self.believed().ok_or_else(not_following)?;
         let (at, timeout) = (&believed.at(), TIMERS.feed.member_stale);
         let inquiry = Inquiry { room_id: &self.room.room_id, at, via: "", timeout };
-        let reply = self.policy.client.ask(witness, inquiry).await?;
-        shows_following(&reply.signed, &believed).then_some(()).ok_or_else(refusal)
+        Ok((self.policy.client.ask(witness, inquiry).await?.signed, believed))
     }
+}
+
+fn not_following() -> ClientError {
+    JobError::unavailable("that notary does not follow the room").into()
 }
 
 /// A server that is out of the room signs no time.

@@ -62,14 +62,6 @@ impl Member {
         self.read(|member, database, _| own_copies::read_all(&member.create, database, OWED)).await
     }
 
-    /// Counts the events that an earlier run or membership has left owed, so that they are offered.
-    pub(super) async fn count_owed(self) {
-        let count = |member: &Inner, database: &mut Database, view: &mut View| {
-            member.tables.count(database, OWED).map(|count| view.owed = count)
-        };
-        let _ = self.write(count).await;
-    }
-
     /// Returns once enough witnesses have saved an event, if it is owed.
     pub(super) async fn deliver_if_owed(&self, id: EventId) -> Result<(), MemberError> {
         let owed = self.owed_events().await?;

@@ -4,14 +4,15 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_protocol::feed::wire::MAX_DELIVERED;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
 use super::progress::{OWED, OWN_COPIES, OWN_ORDER, Tables};
-use super::{Ending, Inner, Members, TIMERS, View};
+use super::{Ending, Inner, Members, Services, TIMERS, View};
+use crate::author::Transaction;
 use crate::keys::Verified;
 use crate::rooms::member_erasures;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -107,19 +108,44 @@ pub(super) fn read_all(create: &Pdu, database: &mut Database, table: &str) -> io
 }
 
 impl Members {
+    /// Refuses a resident's retry of an event that it has made as a member, and that its room cannot take yet.
+    pub fn require_not_owed(
+        &self,
+        room_id: &RoomId,
+        transaction: Transaction,
+    ) -> Result<(), JobError> {
+        match self
+            .services
+            .owed_to_rooms
+            .lock()
+            .get(room_id)
+            .is_some_and(|it| it.contains(&transaction))
+        {
+            true => Err(JobError::unavailable("that txn_id's event waits for one of its parents")),
+            false => Ok(()),
+        }
+    }
+
+    /// Has a room take what it can now of the events that an earlier membership has left.
+    pub(crate) async fn hand_own_events_now(&self, room: &RoomHandle) -> Result<(), JobError> {
+        self.services.hand_own_events_to(room).await.map(drop)
+    }
+
     /// Has those of the rooms that no membership runs in take the events which an earlier one has left.
     pub(crate) fn hand_own_events_to(&self, mut rooms: Vec<RoomHandle>) {
         rooms.retain(|it| {
             self.in_charge(it.room_id()).is_none() && !self.is_suspended(it.room_id())
         });
-        let context = self.services.context.clone();
+        let (services, context) = (self.services.clone(), self.services.context.clone());
         self.services.context.stop.spawn(async move {
             let tags = context.records.run(Tables::with_own_copies).await.unwrap_or_default();
             for room in rooms.into_iter().filter(|it| tags.contains(&Tables::of(it.create()))) {
-                let records = context.records.clone();
+                let services = services.clone();
                 context.stop.spawn(async move {
                     // The rest waits for its parents, which a partition may keep away.
-                    while !room.is_closed() && !hand_to(&room, &records).await.unwrap_or(false) {
+                    while !room.is_closed()
+                        && !services.hand_own_events_to(&room).await.unwrap_or(false)
+                    {
                         sleep(TIMERS.feed.member_gap).await;
                     }
                 });
@@ -128,55 +154,64 @@ impl Members {
     }
 }
 
-/// Gives a room the copies whose parents it has, and deletes those: no redaction would reach them any
-/// more. Says whether none is left.
-pub(crate) async fn hand_to(room: &RoomHandle, records: &crate::Records) -> Result<bool, JobError> {
-    let (create, tables) = (room.create().clone(), Tables::of(room.create()));
-    let read = move |database: &mut Database| {
-        let rows = tables.count(database, OWN_COPIES)? + tables.count(database, OWED)?;
-        let kept = read_all(&create, database, OWN_COPIES)?;
-        Ok((rows, [kept, read_all(&create, database, OWED)?].concat()))
-    };
-    let (rows, mut events) = records.run(read).await?;
-    if rows == 0 {
-        return Ok(true);
-    }
-    events.sort_by_key(Pdu::depth);
-    let admit = move |room: &mut LiveRoom| {
-        room.require_serving()?;
-        let mut taken = BTreeSet::new();
-        for event in events {
-            if event.prev_events().iter().all(|id| room.position(id).is_some()) {
-                let key = tables.key(event.id().as_bytes());
-                let is_held = room.position(&event.id()).is_some();
-                let refusal = match is_held {
-                    true => None,
-                    false => {
-                        Delivery::new(Source::Operator).admit(room, Verified::own(event))?.err()
-                    }
-                };
-                taken.extend(refusal.is_none_or(|it| it.retry_after().is_none()).then_some(key));
+impl Services {
+    /// Gives a room the copies whose parents it has, and deletes those: no redaction would reach them any
+    /// more. Says whether none is left.
+    pub(super) async fn hand_own_events_to(&self, room: &RoomHandle) -> Result<bool, JobError> {
+        let records = &self.context.records;
+        let (create, tables) = (room.create().clone(), Tables::of(room.create()));
+        let read = move |database: &mut Database| {
+            let rows = tables.count(database, OWN_COPIES)? + tables.count(database, OWED)?;
+            let kept = read_all(&create, database, OWN_COPIES)?;
+            Ok((rows, [kept, read_all(&create, database, OWED)?].concat()))
+        };
+        let (rows, mut events) = records.run(read).await?;
+        if rows == 0 {
+            self.owed_to_rooms.lock().remove(room.room_id());
+            return Ok(true);
+        }
+        events.sort_by_key(Pdu::depth);
+        let admit = move |room: &mut LiveRoom| {
+            room.require_serving()?;
+            let (mut taken, mut waiting) = (BTreeSet::new(), Vec::new());
+            for event in events {
+                if event.prev_events().iter().all(|id| room.position(id).is_some()) {
+                    let key = tables.key(event.id().as_bytes());
+                    let is_held = room.position(&event.id()).is_some();
+                    let refusal = match is_held {
+                        true => None,
+                        false => {
+                            Delivery::new(Source::Operator).admit(room, Verified::own(event))?.err()
+                        }
+                    };
+                    taken
+                        .extend(refusal.is_none_or(|it| it.retry_after().is_none()).then_some(key));
+                } else {
+                    waiting.extend(Transaction::of(&event));
+                }
             }
+            Ok((taken, waiting))
+        };
+        let ((taken, waiting), version) = (room.run(Priority::Live, admit).await?, room.version());
+        self.owed_to_rooms.lock().insert(room.room_id().clone(), waiting);
+        let delete = move |database: &mut Database| {
+            let mut left = 0;
+            for table in [OWN_COPIES, OWED] {
+                let stays = |key: &[u8], json: &[u8]| {
+                    !taken.contains(key) && Pdu::parse(json, version).is_ok()
+                };
+                tables.retain(database, table, stays)?;
+                left += tables.count(database, table)?;
+            }
+            if left == 0 {
+                tables.clear(database, OWN_ORDER)?;
+            }
+            Ok(left)
+        };
+        let left = records.run(delete).await?;
+        if left < rows {
+            records.scrub_soon();
         }
-        Ok(taken)
-    };
-    let (taken, version) = (room.run(Priority::Live, admit).await?, room.version());
-    let delete = move |database: &mut Database| {
-        let mut left = 0;
-        for table in [OWN_COPIES, OWED] {
-            let stays =
-                |key: &[u8], json: &[u8]| !taken.contains(key) && Pdu::parse(json, version).is_ok();
-            tables.retain(database, table, stays)?;
-            left += tables.count(database, table)?;
-        }
-        if left == 0 {
-            tables.clear(database, OWN_ORDER)?;
-        }
-        Ok(left)
-    };
-    let left = records.run(delete).await?;
-    if left < rows {
-        records.scrub_soon();
+        Ok(left == 0)
     }
-    Ok(left == 0)
 }

@@ -10,6 +10,7 @@ use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
 use roomstate_store::Database;
 
+use super::entries::position_of;
 use super::progress::{Progress, SCROLLBACKS, ids_of};
 use super::redactions::Reaches;
 use super::residents::Miss;
@@ -42,6 +43,27 @@ impl Member {
         from: Option<Vec<Link>>,
         limit: usize,
     ) -> Result<(Vec<SealedEvent>, Vec<Link>), MemberError> {
+        let Some(from) = from else { return self.page_back(None, limit).await };
+        let (mut given, from): (BTreeSet<_>, BTreeSet<_>) = from.into_iter().partition(is_given);
+        // A page begins at only so many links, and may pass ancestors of the others.
+        let may_come_again = from.len() > MAX_PAGE_STARTS;
+        let (mut events, mut next) =
+            self.page_back(Some(from.into_iter().collect()), limit).await?;
+        events.retain(|event| {
+            let mark = Link { id: event.pdu.id(), seal: Hash::EMPTY };
+            if may_come_again { given.insert(mark) } else { !given.remove(&mark) }
+        });
+        if !next.is_empty() {
+            next.extend(given);
+        }
+        Ok((events, next))
+    }
+
+    async fn page_back(
+        &self,
+        from: Option<Vec<Link>>,
+        limit: usize,
+    ) -> Result<(Vec<SealedEvent>, Vec<Link>), MemberError> {
         let last_readable = self.view.borrow().progress.last_readable.clone();
         if let Some((from, (last, state_hash))) = from.clone().zip(last_readable) {
             let (at, state_hash) =
@@ -56,8 +78,42 @@ impl Member {
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
         let wanted = Wanted { from: &from, held: &[], limit, at, state_hash };
         let mut page = self.page(wanted).await?;
+        self.doubt_banned_senders(at, state_hash, &mut page).await?;
         self.hide_backdated(at, state_hash, &mut page).await?;
+        // The history visibility may hide what it takes to judge one.
+        let _ = Box::pin(self.obey_old_redactions(&progress, &page)).await;
         Ok(going_back(from, page.events))
+    }
+
+    /// Notes a page's redactions from before the join, which explain why their targets come without content.
+    async fn obey_old_redactions(
+        &self,
+        progress: &Progress,
+        page: &Frame,
+    ) -> Result<(), MemberError> {
+        let mut old = page.clone();
+        old.events.retain(|it| {
+            it.pdu.redacts().is_some() && it.pdu.origin_server_ts() < progress.joined_ms
+        });
+        if old.events.is_empty() {
+            return Ok(());
+        }
+        let reaches =
+            self.reaches_in(&progress.at(), progress.parsed_state_hash()?, &old, Age::Old).await?;
+        self.write(move |member, database, _| {
+            for SealedEvent { pdu, .. } in &old.events {
+                // Those that touch the timeline have had their judgement.
+                let mut is_old = true;
+                for id in pdu.redacts().into_iter().chain([pdu.id()]) {
+                    is_old &= position_of(member, database, &id)?.is_none();
+                }
+                if let Some(&Some(reach)) = reaches.get(&pdu.id()).filter(|_| is_old) {
+                    super::redactions::obey(member, database, pdu, reach)?;
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Keeps the place at which a client goes on scrolling back, if that is too much for a token, and
@@ -95,6 +151,7 @@ impl Member {
         if let Some((last, _)) = last_readable {
             return self.judge_last_page(&last, page).await;
         }
+        self.doubt_banned_senders(at, state_hash, page).await?;
         self.hide_backdated(at, state_hash, page).await?;
         self.reaches_in(at, state_hash, page, Age::Old).await
     }
@@ -131,6 +188,11 @@ impl Member {
         }
         Ok((page, bytes.len()))
     }
+}
+
+/// Whether a link in a place for scrolling back only marks an event that the client has been given.
+pub(crate) fn is_given(link: &Link) -> bool {
+    link.seal == Hash::EMPTY
 }
 
 fn make_room_for_scrollback(member: &Inner, database: &mut Database) -> io::Result<()> {

@@ -90,8 +90,19 @@ impl Member {
         events.retain(|it| is_judged(it) && !approvals.contains_key(&it.id()));
         let mut questions = Vec::new();
         for events in events.chunks(MAX_JUDGED) {
+            let (mut events, mut outcome) = (events.to_vec(), self.questions_about(events).await);
+            // Our residents may never get the events of a branch that we have left.
+            if outcome.is_err() && self.ending().is_none() {
+                let ids = Vec::from_iter(events.iter().map(|it| it.id()));
+                let present = self.ancestors_among(&ids, &self.heads()).await?;
+                if present.len() < ids.len() {
+                    let left = events.extract_if(.., |it| !present.contains(&it.id()));
+                    approvals.extend(left.map(|it| (it.id(), Approval::Unknown)));
+                    outcome = self.questions_about(&events).await;
+                }
+            }
             let ids = events.iter().map(|it| it.id());
-            match self.questions_about(events).await {
+            match outcome {
                 Ok(asked) => {
                     let passed = ids.filter(|id| !asked.contains_key(id));
                     let passed = passed.map(|id| (id, Approval::Given)).collect();

@@ -8,6 +8,7 @@
 //! | `member left over` | an event ID | an acknowledged event of ours that the heads may not lead to |
 //! | `member own copies` | an event ID | an event of ours that they lead to |
 //! | `member own order` | a number | the ID of such an event |
+//! | `member second looks` | an event ID | why it is to be judged again |
 //! | `member forgotten` | the ID of an event that has left the timeline | |
 //! | `member forgotten order` | a slot | that event's time and ID |
 //! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
@@ -18,7 +19,7 @@
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use roomstate_certificate::steps::Draft;
@@ -42,6 +43,7 @@ pub(super) const OWN_COPIES: &str = "member own copies";
 pub(super) const OWN_ORDER: &str = "member own order";
 pub(super) const FORGOTTEN: &str = "member forgotten";
 pub(super) const FORGOTTEN_ORDER: &str = "member forgotten order";
+pub(super) const SECOND_LOOKS: &str = "member second looks";
 pub(super) const OWN_JOINS: &str = "member own joins";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
@@ -115,6 +117,9 @@ pub(super) struct Progress {
     /// Whether the witnesses have yet to confirm the heads since that loss.
     #[serde(default)]
     pub is_restored: bool,
+    /// By their users, the bans that have been shown and that the heads do not lead to.
+    #[serde(default)]
+    pub unmerged_bans: BTreeMap<String, EventId>,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -181,6 +186,7 @@ impl Progress {
             own: OwnTips::default(),
             last_loss: None,
             is_restored: false,
+            unmerged_bans: BTreeMap::new(),
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
@@ -229,6 +235,7 @@ impl Progress {
                 other.certificate.is_some(),
             )
             || self.own != other.own
+            || self.outdates_state_files != other.outdates_state_files
     }
 
     /// A member that stands at one head, and has had five events.
@@ -317,7 +324,7 @@ impl Tables {
 
     /// Deletes the timeline, and all that is known of its earlier events.
     pub fn erase_timeline(self, database: &mut Database) -> io::Result<()> {
-        let tables = [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER];
+        let tables = [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER, SECOND_LOOKS];
         tables.into_iter().try_for_each(|table| self.clear(database, table))
     }
 

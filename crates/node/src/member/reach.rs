@@ -9,13 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roomstate_certificate::frame::{Age, Frame, SealedEvent, is_message};
 use roomstate_certificate::{At, Hash};
 use roomstate_event::{EventId, Pdu};
-use roomstate_protocol::feed::wire::{MAX_JUDGED, Shown, ShownRequest};
+use roomstate_protocol::feed::wire::{MAX_CHUNKS, MAX_JUDGED, Shown, ShownRequest};
 use roomstate_room::Reach;
+use tokio::time::timeout;
 
 use super::paging::Wanted;
-use super::redactions::Reaches;
-use super::{Member, MemberError};
-use crate::rooms::Levels;
+use super::redactions::{Reaches, obey};
+use super::{Inner, Member, MemberError, TIMERS};
+use crate::rooms::{Levels, membership_of};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
 /// How many of the power levels that redactions have cited are kept at hand.
@@ -29,6 +30,17 @@ const QUESTIONS_AT_ONCE: usize = 4;
 pub(super) struct Cited {
     levels: VecDeque<Pdu>,
     others: VecDeque<EventId>,
+}
+
+impl Inner {
+    /// Whether an event may erase anything. One of our own has been acknowledged, whatever it has crossed since.
+    pub(super) fn may_obey(&self, event: &SealedEvent) -> bool {
+        event.is_shown || event.record.accepted && self.is_ours(&event.pdu)
+    }
+
+    fn is_ours(&self, event: &Pdu) -> bool {
+        event.origin() == self.services.client.signing_key().server()
+    }
 }
 
 impl Member {
@@ -47,7 +59,8 @@ impl Member {
         let had_levels =
             age != Age::Old && self.view.borrow().progress.power_levels == frame.power_levels;
         self.note_kicks(frame, had_levels).await?;
-        let redactions = frame.events.iter().filter(|it| it.is_shown && it.pdu.redacts().is_some());
+        let redactions =
+            frame.events.iter().filter(|it| self.may_obey(it) && it.pdu.redacts().is_some());
         let (mut redactions, mut reaches) = (Vec::from_iter(redactions), Reaches::new());
         if redactions.is_empty() {
             return Ok(reaches);
@@ -60,8 +73,9 @@ impl Member {
                 self.cited_levels((at, state_hash), frame, redaction, levels.as_ref()).await?;
             let [then, now] = [&cited, &levels]
                 .map(|it| Levels { levels: it.as_ref(), create: &self.create }.reach(sender));
-            reaches.insert(id, then.min(now));
-            demoted.extend((now < then).then_some((id, then)));
+            let now = if self.is_ours(&redaction.pdu) { then } else { now };
+            reaches.insert(id, Some(then.min(now)));
+            demoted.extend((now < then).then_some((id, Some(then))));
         }
         if age != Age::Unmerged && !had_levels {
             let ids = Vec::from_iter(demoted.iter().map(|(id, _)| *id));
@@ -71,12 +85,80 @@ impl Member {
         // Only the history shows whether a proven kick counts, since it may be backdated itself.
         let levels = Levels { levels: levels.as_ref(), create: &self.create };
         redactions.retain(|it| {
-            reaches[&it.pdu.id()] == Reach::Anybody && !levels.outranks_levels(it.pdu.sender())
+            reaches[&it.pdu.id()] != Some(Reach::Nobody)
+                && !self.is_ours(&it.pdu)
+                && !levels.outranks_levels(it.pdu.sender())
         });
         let mut doubtful = Box::pin(self.in_doubt((at, state_hash), frame, redactions)).await?;
-        doubtful.iter().for_each(|it| _ = reaches.remove(&it.pdu.id()));
-        reaches.extend(self.have_judged(at.events(), doubtful.iter_mut().collect()).await?);
+        reaches.extend(doubtful.iter().map(|it| (it.pdu.id(), None)));
+        // The feed does not wait for absent witnesses. They are then asked in a second look.
+        let judging = self.have_judged(at.events(), doubtful.iter_mut().collect());
+        if let Ok(Ok(judged)) = timeout(TIMERS.feed.member_hedge, judging).await {
+            reaches.retain(|_, reach| reach.is_some());
+            reaches.extend(judged);
+        }
         Ok(reaches)
+    }
+
+    /// Obeys an acknowledged redaction of one of our users, which no feed need ever bring.
+    pub(super) async fn obey_own(&self, redaction: &Pdu) -> Result<(), MemberError> {
+        let cited = self.known_entry(POWER_LEVELS, "");
+        let cited = cited.filter(|it| redaction.auth_events().contains(&it.id()));
+        let reach = cited.map_or(Reach::OwnServer, |it| {
+            Levels { levels: Some(&it), create: &self.create }.reach(redaction.sender())
+        });
+        let redaction = redaction.clone();
+        self.write(move |member, database, view| {
+            view.progress.has_erased |= obey(member, database, &redaction, reach)?;
+            Ok(())
+        })
+        .await
+    }
+
+    /// By their users, the bans among a frame's events that the state's power levels allow.
+    pub(super) async fn bans_that_pass(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        frame: &Frame,
+    ) -> Result<Vec<(String, EventId)>, MemberError> {
+        let events = frame.events.iter().map(|it| &it.pdu);
+        let mut passing = Vec::new();
+        for ban in Vec::from_iter(events.filter(|it| membership_of(it).as_deref() == Some("ban"))) {
+            let (current, user) =
+                (self.power_levels_of(at, state_hash, frame).await?, ban.state_key());
+            let levels = Levels { levels: current.as_ref(), create: &self.create };
+            let user = user.filter(|user| levels.lets_ban(ban.sender(), user));
+            passing.extend(user.map(|user| (user.into(), ban.id())));
+        }
+        Ok(passing)
+    }
+
+    /// A page proves nothing about the senders of its state events. This has those of banned users judged as
+    /// their messages are.
+    pub(super) async fn doubt_banned_senders(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        page: &mut Frame,
+    ) -> Result<(), MemberError> {
+        let shown = page.events.iter().filter(|it| it.is_shown).map(|it| &it.pdu);
+        let events = Vec::from_iter(shown.filter(|it| !is_message(it)));
+        let mut senders = BTreeSet::from_iter(events.iter().map(|it| it.sender().to_owned()));
+        senders.retain(|it| !Levels { levels: None, create: &self.create }.outranks_levels(it));
+        if senders.len() > QUESTIONS_AT_ONCE * MAX_CHUNKS {
+            senders = &senders & &BTreeSet::from_iter(self.banned_as_a_resident_says(at).await?);
+        }
+        let keys = Vec::from_iter(senders.into_iter().map(|it| ("m.room.member".to_owned(), it)));
+        for keys in keys.chunks(MAX_CHUNKS) {
+            for entry in self.proven_entries(at, state_hash, keys).await? {
+                if membership_of(&entry).as_deref() == Some("ban") {
+                    let theirs = events.iter().filter(|it| Some(it.sender()) == entry.state_key());
+                    page.of_former_members.extend(theirs.map(|it| (it.id(), Some(entry.id()))));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Has the witnesses say which of some accepted messages are shown under the state after `heads`, and
@@ -99,7 +181,7 @@ impl Member {
                     Shown::RedactsOwn => Reach::OwnServer,
                     Shown::RedactsAny => Reach::Anybody,
                 };
-                reaches.insert(message.pdu.id(), reach);
+                reaches.insert(message.pdu.id(), Some(reach));
             }
         }
         Ok(reaches)

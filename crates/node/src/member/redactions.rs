@@ -16,8 +16,9 @@ use crate::rooms::member_erasures::{self, ANY_ORIGIN};
 
 const TIMELINE_STEP: u64 = 1000;
 
-/// How far each redaction of a frame reaches. One that is not named reaches nobody.
-pub(super) type Reaches = HashMap<EventId, Reach>;
+/// How far each redaction of a frame reaches. One that is not named reaches nobody, and one without a reach
+/// awaits the witnesses.
+pub(super) type Reaches = HashMap<EventId, Option<Reach>>;
 
 impl Member {
     /// Whether a redaction that it has obeyed covers an event. It blocks.

@@ -1,6 +1,6 @@
 //! Asking residents, none of which is trusted or sure to answer.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -39,6 +39,8 @@ pub(super) struct Contacts {
     pub helper: Option<ServerName>,
     /// The witnesses that were the first to agree on the last question about ancestry.
     pub prompt_witnesses: Vec<ServerName>,
+    /// When each of the room's notaries last showed that it has its key.
+    pub proven_notaries: HashMap<ServerName, Time>,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
     pub fed_until_ms: Option<i64>,
     /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.

@@ -72,6 +72,9 @@ impl Member {
                 planner
                     .filter(|it| it.has_copies() && outcome.is_ok())
                     .inspect(|it| it.discard_soon());
+                if outcome.is_ok() && event.redacts().is_some() {
+                    self.obey_own(&event).await?;
+                }
                 outcome.map(|()| event)
             }
         }

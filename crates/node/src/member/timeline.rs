@@ -13,7 +13,7 @@ use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent};
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE};
 use super::redactions::Reaches;
-use super::{Inner, Member, MemberError, View, forgotten, redactions, transactions};
+use super::{Inner, Member, MemberError, View, forgotten, redactions, suspects, transactions};
 use crate::policy_server::is_policy_entry;
 
 /// Some events of the timeline.
@@ -118,6 +118,7 @@ pub(super) fn append(
         note_own_membership(member, event);
     }
     cited.retain(|link| !ids.contains(&link.id));
+    view.progress.unmerged_bans.retain(|_, ban| !ids.contains(ban));
     let unconfirmed = view.outbox.len();
     view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
     // A page may be of a branch that the heads have left.
@@ -215,20 +216,23 @@ pub(super) fn repeat_with_content(
     Ok(())
 }
 
-fn push(
+pub(super) fn push(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
     entries: impl IntoIterator<Item = Entry>,
     reaches: &Reaches,
 ) -> io::Result<()> {
-    let Progress { timeline: extent, discretion, has_erased, has_policy, .. } = &mut view.progress;
     for mut entry in entries {
+        suspects::note(member, database, view, &mut entry.event, reaches)?;
+        let Progress { timeline: extent, discretion, has_erased, has_policy, .. } =
+            &mut view.progress;
         discretion.note(&entry.event);
         let SealedEvent { pdu, record, .. } = &entry.event;
         *has_policy.get_or_insert(false) |= record.accepted && is_policy_entry(pdu);
         transactions::note_returned(member, database, &entry.event)?;
-        if let Some(&reach) = reaches.get(&entry.event.pdu.id()).filter(|_| entry.event.is_shown) {
+        if let Some(&Some(reach)) = reaches.get(&pdu.id()).filter(|_| member.may_obey(&entry.event))
+        {
             *has_erased |= redactions::obey(member, database, &entry.event.pdu, reach)?;
         }
         entry.is_redacted = redactions::erase_if_covered(database, &mut entry.event)?;
@@ -237,7 +241,8 @@ fn push(
         store(member, database, extent.next, &entry)?;
         extent.next += 1;
     }
-    prune(member, database, extent, member.services.context.settings.limits.timeline_events)
+    let keep = member.services.context.settings.limits.timeline_events;
+    prune(member, database, &mut view.progress.timeline, keep)
 }
 
 /// Those of `links` whose events the timeline has not had, or only as unmerged ones.

@@ -3,8 +3,8 @@
 //! A row holds when the ID was used, why the witnesses have refused its event if they have, and
 //! that event's ID. The row without an ID holds how far the witnesses have listed our events.
 
-use std::convert::identity;
 use std::io;
+use std::time::Duration;
 
 use roomstate_certificate::Policy;
 use roomstate_certificate::frame::SealedEvent;
@@ -33,13 +33,14 @@ pub(super) struct Listing {
 /// The witnesses' list, asked for while the join was being made.
 pub(crate) struct EarlyList {
     asked_at: Instant,
-    answer: AbortOnDropHandle<Result<Sent, MemberError>>,
+    answer: AbortOnDropHandle<Result<(ServerName, Sent), MemberError>>,
 }
 
 impl EarlyList {
     /// The list, if it is whole and no older than the answer to a new question may be.
-    async fn usable(self) -> Option<Sent> {
-        let sent = self.answer.await.ok()?.ok()?;
+    async fn usable(self, member: &Inner) -> Option<Sent> {
+        let (witness, sent) = self.answer.await.ok()?.ok()?;
+        member.require_voice(&witness).await.ok()?;
         (!sent.has_more && self.asked_at.elapsed() < TIMERS.feed.member_stale).then_some(sent)
     }
 }
@@ -48,7 +49,8 @@ impl Members {
     /// Asks which transaction IDs this server has used in a room that it is about to join.
     pub(crate) fn list_transactions(&self, room_id: &RoomId, policy: &Policy) -> EarlyList {
         let (services, policy, room_id) = (self.services.clone(), policy.clone(), room_id.clone());
-        let asking = async move { ask(&services, &policy, &room_id, SentPlace::default()).await };
+        let asking =
+            async move { ask(&services, (&policy, None), &room_id, SentPlace::default()).await };
         EarlyList { asked_at: Instant::now(), answer: AbortOnDropHandle::new(tokio::spawn(asking)) }
     }
 }
@@ -138,8 +140,8 @@ impl Member {
         let early = self.listing.lock().early.take();
         let Sent { mut transactions, mut old_transactions, next, has_more } = tokio::select! {
             biased;
-            Some(sent) = async { early?.usable().await } => sent,
-            sent = ask(&self.services, &self.policy, self.room_id(), from) => sent?,
+            Some(sent) = async { early?.usable(self).await } => sent,
+            sent = ask(&self.services, (&self.policy, Some(self)), self.room_id(), from) => sent?.1,
         };
         transactions.append(&mut old_transactions);
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
@@ -154,23 +156,24 @@ impl Member {
     }
 }
 
-/// The transactions that `threshold` witnesses list from a place on.
+/// The transactions that `threshold` witnesses list from a place on, and the last of those witnesses.
 async fn ask(
     services: &Services,
-    policy: &Policy,
+    whom: (&Policy, Option<&Inner>),
     room_id: &RoomId,
     from: SentPlace,
-) -> Result<Sent, MemberError> {
-    let are_alike = |one: &Sent, other: &Sent| {
+) -> Result<(ServerName, Sent), MemberError> {
+    let are_alike = |(_, one): &(ServerName, Sent), (_, other): &(ServerName, Sent)| {
         (&one.transactions, one.next, one.has_more)
             == (&other.transactions, other.next, other.has_more)
     };
     let question = (room_path(room_id, "sent"), &from);
-    let (mut sent, others) =
-        services.agreeing_answers(policy, question, identity, are_alike).await?;
+    let named = |witness, sent| (witness, sent);
+    let ((witness, mut sent), others) =
+        services.ask_until_alike(whom, (&[], Duration::ZERO), question, named, are_alike).await?;
     sent.old_transactions.truncate(MAX_SENT);
-    sent.old_transactions.retain(|old| others.iter().all(|it| it.old_transactions.contains(old)));
-    Ok(sent)
+    sent.old_transactions.retain(|old| others.iter().all(|it| it.1.old_transactions.contains(old)));
+    Ok((witness, sent))
 }
 
 /// Lists a transaction's event.

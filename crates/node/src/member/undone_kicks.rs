@@ -1,5 +1,5 @@
-//! Kicks and bans of moderators that a state reset may have undone. No state shows them, and no proof
-//! shows that there is none. So a member keeps those that it has seen, and asks a resident for others.
+//! Kicks and bans that a state reset may have undone. No state shows them, and no proof
+//! shows that there is none. So a member keeps those that it has seen, and asks its witnesses for others.
 //!
 //! Nobody's word puts a redaction in doubt. That takes a proven kick of its sender, with no proof that
 //! the sender has joined since, or that the redaction came first.
@@ -12,12 +12,13 @@ use roomstate_certificate::{At, Hash};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::MAX_JUDGED;
+use tokio::time::timeout;
 
 use super::entries::entry_of;
 use super::paging::Wanted;
 use super::progress::KICKS;
 use super::residents::Miss;
-use super::{Inner, Member, MemberError};
+use super::{Inner, Member, MemberError, TIMERS};
 use crate::rooms::{Levels, membership_of, restricts};
 
 const MEMBER: &str = "m.room.member";
@@ -68,9 +69,8 @@ impl Member {
         redactions: Vec<&SealedEvent>,
     ) -> Result<Vec<SealedEvent>, MemberError> {
         let (mut named, mut doubtful) = (Vec::new(), Vec::new());
-        for redactions in redactions.chunks(MAX_JUDGED) {
-            let ask = |resident| self.kicks_named_by(resident, frame, redactions);
-            named.extend(self.ask_residents(&[], ask).await?.1);
+        for redactions in self.of_others_events(frame, &redactions).await?.chunks(MAX_JUDGED) {
+            named.extend(self.named_kicks(frame, redactions).await?);
         }
         let (mut by_sender, mut steps) = (BTreeMap::<_, Vec<_>>::new(), 0..MOST_STEPS);
         redactions
@@ -90,6 +90,55 @@ impl Member {
             doubtful.extend(others.cloned());
         }
         Ok(doubtful)
+    }
+
+    /// Leaves out the redactions by which users are seen to take back their own words. Those are most, and
+    /// all members would ask about each.
+    async fn of_others_events<'a>(
+        &self,
+        frame: &Frame,
+        redactions: &[&'a SealedEvent],
+    ) -> Result<Vec<&'a SealedEvent>, MemberError> {
+        let mut others = Vec::new();
+        for &redaction in redactions {
+            let Some(id) = redaction.pdu.redacts() else { continue };
+            let target = match frame.events.iter().find(|it| it.pdu.id() == id) {
+                None => self.stored_event(id).await?.map(|it| it.event),
+                target => target.cloned(),
+            };
+            others.extend(
+                target
+                    .is_none_or(|it| it.pdu.sender() != redaction.pdu.sender())
+                    .then_some(redaction),
+            );
+        }
+        Ok(others)
+    }
+
+    /// All that any of `threshold` witnesses holds against some redactions, since one of those is honest.
+    /// Another resident stands in if they are absent, so that they cannot hold a redaction up.
+    async fn named_kicks(
+        &self,
+        frame: &Frame,
+        redactions: &[&SealedEvent],
+    ) -> Result<Vec<Pdu>, MemberError> {
+        let ask = |resident| self.kicks_named_by(resident, frame, redactions);
+        let (mut named, mut witnesses) = (Vec::new(), Vec::from_iter(self.witnesses()));
+        let signers = self.view.borrow().progress.signers();
+        witnesses.sort_by_key(|it| !signers.contains(it));
+        let asking = async {
+            for _ in 0..self.policy.threshold() {
+                let asking = self.ask_in_order(witnesses.clone(), TIMERS.join.join_doubt, ask);
+                let (witness, kicks) = asking.await.ok()?;
+                witnesses.retain(|it| *it != witness);
+                named.extend(kicks);
+            }
+            Some(())
+        };
+        if timeout(TIMERS.feed.member_gap_hedge, asking).await != Ok(Some(())) {
+            named.extend(self.ask_residents(&[], ask).await?.1);
+        }
+        Ok(named)
     }
 
     /// The kicks and bans that one resident holds against some redactions, proven.
@@ -228,6 +277,6 @@ impl Inner {
 }
 
 /// The user whom an event kicks, bans or unbans.
-fn kicked_user(event: &Pdu) -> Option<&str> {
+pub(super) fn kicked_user(event: &Pdu) -> Option<&str> {
     event.state_key().filter(|_| event.event_type() == MEMBER && restricts(event))
 }

@@ -9,6 +9,8 @@ use crate::JobError;
 
 /// How many of a room's other servers are named.
 pub(super) const MAX_SERVERS: usize = 32;
+/// The most entries in which they may differ, if only a question about our place has them resolved.
+const MAX_CONFLICT: usize = 1 << 12;
 
 /// Whether this server or one of its replicas has ever had a user in the room.
 pub(crate) fn has_had_user(room: &mut LiveRoom) -> bool {
@@ -32,7 +34,31 @@ pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> 
     };
     Ok(names().any(|name| room.has_heard_of(name))
         && !names().any(|name| is_in(&mut room.present(), name))
-        && has_had_user(room))
+        && has_had_user(room)
+        && !is_kept_by_resolution(room, None)?)
+}
+
+/// Whether the resolution of all forward extremities keeps one of our joins, or a `user`'s, of which the state of
+/// the chosen parents knows nothing. Those are few, and nobody need ever merge the others.
+pub(crate) fn is_kept_by_resolution(
+    room: &mut LiveRoom,
+    user: Option<&str>,
+) -> Result<bool, JobError> {
+    let (heads, context) = (room.heads(), room.context.clone());
+    let server = user.and_then(roomstate_event::server_of).unwrap_or(&context.settings.name);
+    if heads.len() <= roomstate_protocol::parents::MAX_CHOSEN
+        || room.present().check_acl(server).is_err()
+        || room.is_merge_above(&heads, MAX_CONFLICT)?
+    {
+        return Ok(false);
+    }
+    let (chosen, current) = (room.present().state()?, room.state_after(&heads)?);
+    let joins = room.joins_of(current, server);
+    let user_of = |id| Some(room.key_at(room.position(id)?)?.1.to_owned());
+    let users = Vec::from_iter(joins.iter().filter_map(user_of));
+    Ok(users.iter().any(|it| {
+        user.is_none_or(|user| user == it) && room.get(chosen, "m.room.member", it).is_none()
+    }))
 }
 
 /// Some of the servers with which the room has gone on, if this one has lost its place. What is added

@@ -40,7 +40,10 @@ pub(super) async fn join(
         let id = event.id();
         let computed = room.run(Priority::Join, move |room| ComputedJoin::of(room, id)).await?;
         // The join may be left from a request that was refused for want of a copy.
-        let copies = server.replicas().save_copies_with_past(&event).await;
+        let copies = match server.replicas().save_copies_with_past(&event).await {
+            Ok(0) => server.joins.save_as_a_member_would(&event).await.map(|()| 0),
+            copies => copies,
+        };
         let copies =
             copies.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
         let mut status =

@@ -108,8 +108,13 @@ pub(super) async fn change_to(
         (&draft.sender, json::get(&draft.content, "membership").and_then(json::string));
     let is_own = draft.state_key.as_ref() == Some(user_id);
     let own_change = membership.and_then(|it| Change::named(&it)).filter(|_| is_own);
+    let mut may_have_joined = false;
     if via.is_empty() && own_change == Some(Change::Leave) {
         via = roomstate_matrix::takers_of_leave(&server.matrix, room_id, user_id).await?;
+        if via.is_empty() {
+            via = server.joins.takers_of_unverified(room_id, user_id).await?;
+            may_have_joined = !via.is_empty();
+        }
         if !via.is_empty() && is_retry(server, room_id, &draft, txn_id).await? {
             via.clear();
         }
@@ -131,8 +136,16 @@ pub(super) async fn change_to(
         &draft.content,
         None,
     )
-    .await?;
-    let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
+    .await
+    .map_err(|error| match may_have_joined && error.status.is_server_error() {
+        true => roomstate_node::errors::unavailable(error.message),
+        false => error,
+    })?;
+    // Without the room, the event would stay parked on the replicas for ever.
+    let copied = match server.rooms.get(room_id) {
+        Some(_) => server.replicas().save_copies(&[event.to_json().into()]).await,
+        None => server.replicas().save_records(None).await,
+    };
     let copies = copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     Sent::of(&event, copies, room_state)
 }

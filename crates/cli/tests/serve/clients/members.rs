@@ -1,12 +1,14 @@
 //! What a person can do on a server that is only a member of the room.
 
 use roomstate_federation::escape;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::site::Site;
 use super::{Person, bodies, in_room, ok, server, text, with_clients};
+use crate::federating::through;
 use crate::harness::{Node, eventually, room_path};
-use crate::scene::MEMBER;
+use crate::members::Reader;
+use crate::scene::{MEMBER, Scene};
 
 /// Ada's public room, which Bob has joined on the member.
 fn room_with_bob(site: &Site) -> (String, Person, Person) {
@@ -183,4 +185,75 @@ fn the_last_user_of_a_member_is_told_of_a_kick_and_can_join_again() {
     bob.join(&room_id);
     bob.say(&room_id, "back");
     assert_eq!(bob.hear(&room_id, "back").section, "join");
+}
+
+#[test]
+fn a_member_hides_a_stored_message_once_it_turns_out_to_evade_a_ban_a_kick_or_a_mute() {
+    for restriction in ["ban", "leave", "mute", "a ban that loses"] {
+        let mut scene = Scene::new(2);
+        let member = with_clients(Node::new()).with("--witness", &scene.residents[1].name);
+        let member = through(&scene.network, member).started();
+        let bob = Person::register(&member, "bob");
+        let join = json!({"user": bob.user, "via": [scene.residents[0].name], "until": "verified"});
+        ok(member.in_room(&scene.room_id, "join?stream=false", join));
+        let (troll, moderator) = (scene.add_player(), scene.add_player());
+        scene.converge();
+        scene.set_power(0, json!({&moderator.user: 100}));
+        let (mut sketch, mut reader) = (scene.sketch(0), Reader::new(&scene.room_id));
+        let mut say = |parent, body| {
+            sketch.write(&troll, &[parent], ("m.room.message", None), json!({"body": body}))
+        };
+        let goodbye = say(scene.sketch(0).head(), "goodbye");
+        let evasion = say(goodbye, "evasion");
+        scene.deliver(0, &mut sketch);
+        reader.until(&member, &evasion.to_string());
+
+        let mut expected = vec!["goodbye"];
+        let restricted = match restriction {
+            "mute" => {
+                let levels = scene.residents[0].get(&scene.path("export")).bytes;
+                let mut events = levels.split(|it| *it == b'\n').flat_map(serde_json::from_slice);
+                let is_levels = |it: &Value| it["type"] == "m.room.power_levels";
+                let mut content = events.rfind(is_levels).unwrap()["content"].take();
+                content["users"][&troll.user] = json!(-1);
+                sketch.write(&moderator, &[goodbye], ("m.room.power_levels", Some("")), content)
+            }
+            "ban" | "leave" => sketch.set_membership(&moderator, goodbye, &troll.user, restriction),
+            _ => {
+                scene.set_power(0, json!({}));
+                expected.push("evasion");
+                sketch.set_membership(&moderator, goodbye, &troll.user, "ban")
+            }
+        };
+        scene.deliver(0, &mut sketch);
+        let merge = scene.send(0, "m.room.topic", Some(""), json!({"topic": "Merged"}));
+        [restricted, merge].iter().for_each(|id| reader.until(&member, &id.to_string()));
+        eventually(|| {
+            member.get(&scene.path("state?inline=false")).json["heads"] == json!([merge])
+        });
+
+        for node in [&scene.residents[0], &member] {
+            eventually(|| {
+                let mut late = Reader::new(&scene.room_id);
+                late.until(node, &merge.to_string());
+                assert_eq!(late.bodies()[..expected.len()], expected, "{restriction}");
+                late.bodies() == expected
+            });
+        }
+        ok(bob.get(&in_room(&scene.room_id, "state/m.room.topic")));
+        let room = &ok(bob.get("/sync?use_state_after=true"))["rooms"]["join"][&scene.room_id];
+        assert_eq!(
+            bodies(room["timeline"]["events"].as_array().unwrap()),
+            expected,
+            "{restriction}"
+        );
+        let alone = bob.get(&in_room(&scene.room_id, &format!("event/{evasion}")));
+        assert_eq!(alone.status, if expected.contains(&"evasion") { 200 } else { 404 });
+        assert_eq!(member.get(&scene.path("export")).status, 404);
+
+        scene.residents.iter_mut().for_each(Node::kill);
+        let mut cut_off = Reader::new(&scene.room_id);
+        cut_off.until(&member, &merge.to_string());
+        assert!(cut_off.bodies().starts_with(&expected), "{restriction}");
+    }
 }

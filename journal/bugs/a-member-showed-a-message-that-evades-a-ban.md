@@ -1,0 +1,18 @@
+# A member showed a message that evades a ban
+
+**How it showed.** A message that had come before its ban stayed in the timeline, where residents hid it. So did one that came while the ban was shown and not merged.
+
+**Found by.** [The promise check](../../tools/promise-check/README.md).
+
+**Cause.** A member judged each message once, by the heads that it had then.
+
+**Fix.** Once a ban, a kick or power levels are merged, `member/second_look.rs` searches the timeline for messages that they forbid and do not descend from. The witnesses
+judge those in the background, and the result is stored. Each later restriction has the hidden ones judged again. A message whose sender has an unmerged ban is held back,
+and is given late if the ban loses.
+
+**Test.** `clients::members::a_member_hides_a_stored_message_once_it_turns_out_to_evade_a_ban_a_kick_or_a_mute`. The scenarios
+`member-hides-a-message-that-came-before-the-ban-it-evades` and `member-hides-a-message-after-an-unmerged-ban` in `tools/known-issues`.
+
+**Cost.** A pass over the timeline for each batch of restrictions. Until the witnesses have answered, a new reader still gets the message.
+
+**Tried first.** [Judging at each read](../clients-on-members.md#messages-that-evade-a-ban) made reads wait for witnesses.
