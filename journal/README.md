@@ -261,6 +261,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member's scrollback showed a banned user's state event, repeated events, and left out old redacted messages](bugs/a-member-s-scrollback-differed-from-a-resident-s.md).
 - [A member showed a message that evades a ban](bugs/a-member-showed-a-message-that-evades-a-ban.md).
 - [Absent witnesses stalled a member's whole feed at a kicked moderator's redaction](bugs/absent-witnesses-stalled-a-feed-at-a-redaction.md).
+- [After one failed write in `age_notes`, an old folder passed for the present](bugs/a-failed-note-hid-an-old-folder.md).
+- [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
+- [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).

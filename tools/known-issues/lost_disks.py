@@ -137,6 +137,7 @@ def replica_that_deleted_a_room_does_not_vouch_for_it():
         require(a.membership(room, guest) == "ban", f"A shows the banned user as joined, and its ban gets {a.event(room, ban)}")
 
 
+@must_hold
 def failed_sync_of_a_new_room_loses_nothing():
     """The first fsync of a new room's file fails. The server should exit. Whatever it acknowledges all the same must survive
     a power cut. In the control no fsync fails."""
@@ -158,6 +159,7 @@ def failed_sync_of_a_new_room_loses_nothing():
     require(set(found) <= {200} and not losses, f"after the power cut the acknowledged messages get {found}, and the losses are {losses}")
 
 
+@must_hold
 def unreadable_sector_is_a_known_loss():
     """One sector of one file gives EIO when it is read, on a server whose replica has everything. The server must repair that
     and become ready, at its second start at the latest. This tries four files. In the control the sector is in a room's third page."""
@@ -324,6 +326,7 @@ def refill_destroys_nothing_on_an_assumption():
     require(within(5, lambda: b"precious" in a.event(room, message).body), "after the withdrawal the acknowledged message has no content")
 
 
+@must_hold
 def failed_note_hides_no_old_folder():
     """One fsync in `age_notes` fails. If the server goes on, a snapshot is taken, a user is banned, and the snapshot is put back.
     That must be noticed. In the control no fsync fails."""

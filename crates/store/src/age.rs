@@ -2,7 +2,8 @@
 
 use std::io;
 
-use crate::commit_count::{self, CommitCount};
+use crate::commit_count::CommitCount;
+use crate::files::unless_forbidden;
 use crate::losses::{has_lost_everywhere, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, format};
 
@@ -69,7 +70,7 @@ pub(crate) fn check(
     }
     if matches!(age, Age::Old | Age::Replaced | Age::Moved) {
         records.commit_after(count.noted())?;
-        let _ = folder.remove_age_notes_of_rooms().inspect_err(commit_count::warn);
+        unless_forbidden(folder.remove_age_notes_of_rooms())?;
     }
     Ok(())
 }

@@ -25,7 +25,9 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use crate::files::{private_file, sync_folder_of};
+use crate::files::{
+    is_bad_sector, private_file, remove_if_there, sync_folder_of, unless_forbidden,
+};
 use crate::{Folder, checksum};
 
 pub(crate) const EXTENSION: &str = "count";
@@ -54,9 +56,15 @@ impl CommitCount {
 
     fn open_with(database: &Path, is_synced: bool) -> io::Result<Self> {
         let path = Self::path(database);
-        let file = private_file().read(true).write(true).create(true).open(&path)?;
-        let mut bytes = Vec::new();
-        (&file).take(2 * COPY_BYTES as u64).read_to_end(&mut bytes)?;
+        let open = || private_file().read(true).write(true).create(true).open(&path);
+        let (mut file, mut bytes) = (open()?, Vec::new());
+        match (&file).take(2 * COPY_BYTES as u64).read_to_end(&mut bytes) {
+            // Writing a part of that sector would read it first, so the count begins in a new file.
+            Err(error) if is_bad_sector(&error) => {
+                file = remove_if_there(&path).and_then(|()| open())?
+            }
+            read => _ = read?,
+        }
         if bytes.is_empty() && is_synced {
             sync_folder_of(&path)?;
         }
@@ -68,7 +76,11 @@ impl CommitCount {
     /// Like [`open`](Self::open), with the note that the folder has for this database.
     pub fn open_in(folder: &Folder, database: &Path) -> io::Result<Self> {
         let open = |note: PathBuf| Self::open_with(&note, folder.has_notes_outside());
-        let note = folder.age_note(database).and_then(|note| open(note).inspect_err(warn).ok());
+        let note = folder
+            .age_note(database)
+            .map(|note| unless_forbidden(open(note)))
+            .transpose()?
+            .flatten();
         Ok(Self { note: note.map(Box::new), ..Self::open(database)? })
     }
 
@@ -119,13 +131,8 @@ impl CommitCount {
             self.file.sync_data()?;
         }
         self.recorded = Some(commits);
-        self.note.take_if(|note| note.write(commits).inspect_err(warn).is_err());
-        Ok(())
+        self.note.iter_mut().try_for_each(|note| note.write(commits))
     }
-}
-
-pub(crate) fn warn(error: &io::Error) {
-    tracing::warn!(%error, "cannot note the data folder's age outside it: set `age_notes`");
 }
 
 #[cfg(test)]
@@ -143,7 +150,7 @@ mod tests {
         let file = File::options().write(true).open("/dev/null").unwrap();
         count.note =
             Some(Box::new(CommitCount { file, recorded: None, is_synced: true, note: None }));
-        count.write(2).unwrap();
+        assert!(count.write(2).is_err());
         assert!(!count.is_older_than_noted(1));
     }
 

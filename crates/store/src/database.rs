@@ -12,21 +12,22 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
 use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
-use crate::files::{close_to_others, private_file, sync_folder_of};
+use crate::files::{close_to_others, lacks_descriptors, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
 use crate::record_counts::{self, RecordCounts};
 use crate::syncing::{Syncing, Unsynced};
 
-/// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
-/// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
-/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
-/// and gets its size only after that read. `secure_delete` zeroes the space of whatever is deleted or overwritten.
-const SETUP: &str = "
+/// The exclusive lock keeps a second process out, and spares the shared-memory file.
+const SETUP_BEFORE_JOURNAL: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 8192;
     PRAGMA synchronous = FULL;
-    PRAGMA fullfsync = ON;
-    PRAGMA journal_mode = WAL;
+    PRAGMA fullfsync = ON;";
+
+/// The heap limit is on all open files together, whose caches would otherwise add up to 2 MiB a room.
+/// An empty cache takes 20 pages at its first read, unless it is smaller than three. So it is emptied,
+/// and gets its size only after that read. `secure_delete` zeroes the space of whatever is deleted or overwritten.
+const SETUP: &str = "
     PRAGMA journal_size_limit = 8388608;
     PRAGMA cache_size = 2;
     PRAGMA shrink_memory;
@@ -152,19 +153,18 @@ impl Database {
         let connection = connection_to(path)?;
         let is_read_only = || connection.is_readonly(rusqlite::MAIN_DB).map_err(to_io);
         let is_writable_file = !is_read_only()?;
-        let setup = connection.execute_batch(SETUP).map_err(to_io);
+        let setup = set_up(&connection);
         if is_writable_file && is_read_only()? {
             return Err(damage("the file's header forbids writing"));
         }
         setup?;
         match version_of(&connection)? {
-            0 => {
-                connection.execute_batch(SCHEMA).map_err(to_io)?;
-                sync_folder_of(path)?;
-            }
+            0 => connection.execute_batch(SCHEMA).map_err(to_io)?,
             1 => {}
             other => return Err(damage(format!("unknown format {other}"))),
         }
+        // The write-ahead log may be new too, and SQLite overlooks it if its own sync of the folder fails.
+        sync_folder_of(path)?;
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
         Ok(Self::over(connection, path))
@@ -325,6 +325,9 @@ impl Database {
     /// Ends the transaction. Any thread can then make it durable, while the next one is written.
     pub fn write_commit(&mut self) -> io::Result<Unsynced> {
         let journal = self.deferred.as_ref().map(|it| self.syncing.open_journal(it)).transpose();
+        if let Some(error) = journal.as_ref().err().filter(|it| !lacks_descriptors(it)) {
+            return Err(self.fail(copy_of(error)));
+        }
         self.end_transaction()?;
         if journal.is_err() {
             // Descriptors have run out. SQLite has one, and syncs the whole log with its next commit.
@@ -696,6 +699,22 @@ fn connection_to(path: &Path) -> io::Result<Connection> {
     Ok(connection)
 }
 
+fn set_up(connection: &Connection) -> io::Result<()> {
+    connection.execute_batch(SETUP_BEFORE_JOURNAL).map_err(to_io)?;
+    // This commits only after its row, and a batch would drop the error of that.
+    let mut mode = String::new();
+    let read_mode = |row: &Row| row.get(0).map(|it| mode = it);
+    let mut statement = connection.prepare("PRAGMA journal_mode = WAL").map_err(to_io)?;
+    statement
+        .query_map([], read_mode)
+        .and_then(Iterator::collect::<Result<(), _>>)
+        .map_err(to_io)?;
+    if mode != "wal" {
+        return Err(io::Error::other("the file cannot have a write-ahead log"));
+    }
+    connection.execute_batch(SETUP).map_err(to_io)
+}
+
 /// It is 0 until the file has its schema.
 fn version_of(connection: &Connection) -> io::Result<i64> {
     connection.pragma_query_value(None, "user_version", |row| row.get(0)).map_err(to_io)
@@ -712,6 +731,8 @@ fn to_io(error: rusqlite::Error) -> io::Error {
     match error.sqlite_error_code() {
         // The read itself has worked, and found the file's end inside a large row.
         _ if code == Some(rusqlite::ffi::SQLITE_IOERR_SHORT_READ) => damage(error),
+        // A sector cannot be read.
+        _ if code == Some(rusqlite::ffi::SQLITE_IOERR_CORRUPTFS) => damage(error),
         Some(ErrorCode::DiskFull) => io::Error::new(io::ErrorKind::StorageFull, error),
         Some(ErrorCode::DatabaseBusy | ErrorCode::DatabaseLocked) => crate::lock::in_use(),
         Some(

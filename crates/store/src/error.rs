@@ -44,6 +44,7 @@ pub fn is_disk_failure(error: &io::Error) -> bool {
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
     let of_sqlite = error.get_ref().and_then(|it| it.downcast_ref::<rusqlite::Error>());
     matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+        || crate::files::is_bad_sector(error)
         || of_sqlite.and_then(|it| it.sqlite_error_code())
             == Some(rusqlite::ErrorCode::SystemIoFailure)
 }

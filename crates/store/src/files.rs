@@ -74,3 +74,31 @@ pub(crate) fn journal_of(database: &Path) -> PathBuf {
 pub(crate) fn remove_database(file: &Path) -> io::Result<()> {
     remove_if_there(&journal_of(file)).and_then(|()| remove_if_there(file))
 }
+
+/// Whether the process or the machine has run out of file descriptors: ENFILE or EMFILE.
+pub(crate) fn lacks_descriptors(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(23 | 24))
+}
+
+/// Whether the disk cannot read a sector: EIO.
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    cfg!(unix) && error.raw_os_error() == Some(5)
+}
+
+/// A server runs without the notes if it may not write in their place. Any other failure stops it, as
+/// a note that has fallen behind would let an old folder pass.
+pub(crate) fn unless_forbidden<T>(noted: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+    match noted {
+        Err(error)
+            if matches!(
+                error.kind(),
+                PermissionDenied | ReadOnlyFilesystem | NotADirectory | NotFound
+            ) =>
+        {
+            tracing::warn!(%error, "cannot note the data folder's age outside it: set `age_notes`");
+            Ok(None)
+        }
+        noted => noted.map(Some),
+    }
+}

@@ -175,7 +175,8 @@ impl Folder {
 
     /// Notes a room's known residents durably, where they outlast its file, and if possible the folder.
     pub fn set_residents_note(&self, room_id: &RoomId, note: &[u8]) -> io::Result<()> {
-        replace(&self.residents_note_file(room_id), &checksum::wrap(RESIDENTS_NOTE_SEED, note))
+        let note = checksum::wrap(RESIDENTS_NOTE_SEED, note);
+        files::unless_forbidden(replace(&self.residents_note_file(room_id), &note)).map(drop)
     }
 
     pub(crate) fn residents_note_file(&self, room_id: &RoomId) -> PathBuf {

@@ -9,21 +9,25 @@
 //! one before it, so a frame can be checked although an earlier one is damaged.
 
 use std::collections::{BTreeSet, HashMap};
+use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 use std::{fs, io};
 
 use crate::checksum::place_of_row;
 use crate::database::COUNTS_TABLE;
-use crate::files::journal_of;
+use crate::files::{is_bad_sector, journal_of};
 use crate::pages::{self, PAGE_BYTES, number_at};
 use crate::{Folder, record_counts};
 
+const SECTOR_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 
 /// A database's write-ahead log, which SQLite has not touched yet.
 pub(crate) struct Journal {
     bytes: Vec<u8>,
+    /// Whether a read has failed. What could not be read counts as zeros.
+    pub has_bad_sector: bool,
     /// Those since the log last started over.
     frames: Vec<Frame>,
     /// The newest frame of each page.
@@ -48,13 +52,18 @@ struct Frame {
 
 impl Journal {
     pub fn read(database: &Path) -> io::Result<Self> {
+        let mut has_bad_sector = false;
         let bytes = match fs::read(journal_of(database)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) if is_bad_sector(&error) => {
+                has_bad_sector = true;
+                read_sound_sectors(&journal_of(database))?
+            }
             read => read?,
         };
         let frames = frames_in(&bytes);
         let newest = frames.iter().enumerate().map(|(index, it)| (it.page, index)).collect();
-        Ok(Self { bytes, frames, newest })
+        Ok(Self { bytes, has_bad_sector, frames, newest })
     }
 
     /// Keeps a copy for the operator.
@@ -107,6 +116,19 @@ impl Journal {
         }
         versions
     }
+}
+
+fn read_sound_sectors(path: &Path) -> io::Result<Vec<u8>> {
+    let mut file = fs::File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    for (number, sector) in bytes.chunks_mut(SECTOR_BYTES).enumerate() {
+        file.seek(SeekFrom::Start((number * SECTOR_BYTES) as u64))?;
+        match file.read_exact(sector) {
+            Err(error) if is_bad_sector(&error) => sector.fill(0),
+            read => read?,
+        }
+    }
+    Ok(bytes)
 }
 
 fn frames_in(log: &[u8]) -> Vec<Frame> {

@@ -6,6 +6,7 @@ use std::{fs, io};
 use roomstate_event::Pdu;
 use roomstate_room::{Log, Room, RoomError, Salvage, is_derived};
 
+use crate::checksum::damage;
 use crate::commit_count::CommitCount;
 use crate::database::COUNTS_TABLE;
 use crate::files::{journal_of, remove_database, remove_if_there, sync_folder_of};
@@ -38,6 +39,9 @@ pub(crate) fn open_undamaged<T>(
 
 fn check_journal(folder: &Folder, file: &Path) -> io::Result<()> {
     let journal = Journal::read(file)?;
+    if journal.has_bad_sector {
+        return Err(damage("a sector of its write-ahead log cannot be read"));
+    }
     let logged = journal.last_commit();
     if logged.is_some_and(|commits| Database::is_whole_and_newer(file, commits)) {
         tracing::warn!(file = %file.display(), "setting aside a write-ahead log that is older than its database");

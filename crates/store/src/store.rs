@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use crate::commit_count::{self, CommitCount};
-use crate::files::{self, sync_folder_of};
+use crate::files::{self, sync_folder_of, unless_forbidden};
 use crate::format::{self, Format};
 use crate::lock::Lock;
 use crate::losses::{RECORDS_SET_ASIDE, record_in};
@@ -51,9 +51,7 @@ impl Store {
         let mut folder = Folder::create(path)?;
         let lock = Lock::take(path)?;
         if let Some((place, name)) = age_notes.zip(server_name) {
-            let _ = folder
-                .note_age_in(place, name, CommitCount::recorded_of)
-                .inspect_err(commit_count::warn);
+            unless_forbidden(folder.note_age_in(place, name, CommitCount::recorded_of))?;
         }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;
@@ -62,7 +60,7 @@ impl Store {
             && let Some(last) = format::swap_name_of_notes(&mut database, name)?
         {
             let taken = folder.take_in_notes_named(&last, CommitCount::recorded_of);
-            let _ = taken.inspect_err(commit_count::warn);
+            unless_forbidden(taken)?;
         }
         let is_restored = folder.restored_marker().exists();
         if is_restored {

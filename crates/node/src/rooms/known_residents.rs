@@ -93,7 +93,8 @@ pub(super) fn write(
 ) -> Result<(), JobError> {
     let note = serde_json::to_vec(residents).map_err(JobError::internal)?;
     if let Err(error) = context.folder.set_residents_note(room_id, &note) {
-        tracing::warn!(%error, "cannot note a room's residents in `age_notes`");
+        context.stop.fail(format!("the note of the residents of {room_id}: {error}"));
+        return Err(JobError::unavailable("the server is stopping"));
     }
     let store = |known: &mut KnownResidents| known.residents = residents.clone();
     context.records.transact(|it| KnownResidents::update_in(it, room_id, store)).map(drop)
