@@ -263,7 +263,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Absent witnesses stalled a member's whole feed at a kicked moderator's redaction](bugs/absent-witnesses-stalled-a-feed-at-a-redaction.md).
 - [After one failed write in `age_notes`, an old folder passed for the present](bugs/a-failed-note-hid-an-old-folder.md).
 - [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
+- [One 404 from a reverse proxy ended a refill without any of the copied rows](bugs/a-proxy-s-404-ended-a-refill.md).
 - [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
+- [Over a slow link, large create events kept a restarted replica from becoming ready](bugs/large-create-events-kept-a-replica-from-becoming-ready.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).

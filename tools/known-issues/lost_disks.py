@@ -185,6 +185,7 @@ def unreadable_sector_is_a_known_loss():
     require(not failures, f"the server does not start again: {failures}")
 
 
+@must_hold
 def proxy_s_404_ends_no_refill():
     """A deletes a room, and its machine is replaced. The reverse proxy before its replica answers one request of the refill
     with a plain 404. The room must stay deleted. In the control that answer is 502."""
@@ -491,6 +492,7 @@ def fast_clock_deletes_no_imported_room():
     require(within(10, lambda: a.state(room).status == 200), f"the imported room gets {a.state(room)}")
 
 
+@must_hold
 def replica_restarts_over_a_slow_link():
     """Two replicas have 64 rooms whose create events have 60 KB, and a link of 4 Mbit/s. One restarts, and lacks nothing.
     It must become ready. In the control the create events are small."""

@@ -26,6 +26,8 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
+/// A page also ends once it has this much, so that a slow link carries it in time.
+const FULL_PAGE_BYTES: usize = 64 << 10;
 const MAX_PAGE_BYTES: usize = 8 << 20;
 /// A version that no list has, so that whoever has seen it is given the whole list.
 const UNSEEN: u64 = 0;
@@ -529,7 +531,8 @@ async fn serve_rooms(
         if is_replica || room.run_as(sender.clone(), Priority::Bulk, may_read).await? {
             page.creates.push(room.create().into());
         }
-        if page.creates.len() == ROOMS_PER_PAGE {
+        let bytes: usize = page.creates.iter().map(|it| it.get().len()).sum();
+        if page.creates.len() == ROOMS_PER_PAGE || bytes >= FULL_PAGE_BYTES {
             page.next = Some(room.room_id().into());
             break;
         }

@@ -155,15 +155,7 @@ pub(super) async fn take_all(replicas: &Replicas, replica: &ServerName) -> Resul
         borrow_pinned(replicas, replica, None).await
     };
     let taking = futures::future::try_join(keys, take_rows(replicas, replica, false));
-    or_nothing_if_older(taking.await.map(drop))
-}
-
-/// A replica of an earlier version has none of these endpoints, and keeps none of our rows.
-fn or_nothing_if_older(outcome: Result<(), ClientError>) -> Result<(), ClientError> {
-    match outcome {
-        Err(ClientError::Refused(error)) if error.status == 404 => Ok(()),
-        outcome => outcome,
-    }
+    taking.await.map(drop)
 }
 
 /// Takes a replica's documents for the keys that have signed these events, given as JSON.
@@ -175,7 +167,7 @@ pub(super) async fn take_keys_of_signers(
     let mut signers = Vec::from_iter(events.iter().flat_map(|it| crate::keys::signers_in(it)));
     signers.sort_unstable();
     signers.dedup();
-    or_nothing_if_older(take_keys(replicas, replica, &KeyQuery::Of(signers)).await.map(drop))
+    take_keys(replicas, replica, &KeyQuery::Of(signers)).await.map(drop)
 }
 
 /// Takes a replica's documents for the keys that this server has sought in vain.
@@ -203,18 +195,15 @@ async fn borrow_pinned(
     if !context.settings.federation.borrow_keys {
         return Ok(());
     }
-    let borrow = async {
-        let json: String = ask(replicas, replica, PINNED_PATH, &servers).await?;
-        let keyring = replicas.0.keyring.clone();
-        let adopt = move || {
-            let keys = Keys::from_json(json.as_bytes()).map_err(JobError::unavailable)?;
-            keyring.adopt_pinned(&keys);
-            Ok(())
-        };
-        errors::blocking_job(adopt).await?;
-        Ok(context.records.run(|_| Ok(())).await?)
+    let json: String = ask(replicas, replica, PINNED_PATH, &servers).await?;
+    let keyring = replicas.0.keyring.clone();
+    let adopt = move || {
+        let keys = Keys::from_json(json.as_bytes()).map_err(JobError::unavailable)?;
+        keyring.adopt_pinned(&keys);
+        Ok(())
     };
-    or_nothing_if_older(borrow.await)
+    errors::blocking_job(adopt).await?;
+    Ok(context.records.run(|_| Ok(())).await?)
 }
 
 /// Returns the last server of a page that is full.
