@@ -264,8 +264,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After one failed write in `age_notes`, an old folder passed for the present](bugs/a-failed-note-hid-an-old-folder.md).
 - [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
 - [One 404 from a reverse proxy ended a refill without any of the copied rows](bugs/a-proxy-s-404-ended-a-refill.md).
+- [After a forgotten join, a replica never took that room again, and the other's sends got 429](bugs/a-replica-never-took-a-forgotten-room-again.md).
 - [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
 - [Over a slow link, large create events kept a restarted replica from becoming ready](bugs/large-create-events-kept-a-replica-from-becoming-ready.md).
+- [After a deletion on all replicas, a new join succeeded, and then no send did](bugs/no-send-worked-after-a-deletion-and-a-new-join.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).

@@ -447,6 +447,7 @@ def assumption_comes_back_with_its_events():
     require(within(40, lambda: standings() == ["in_force"]), f"the assumption is {standings()}, and its event gets {a.state(room, after)}")
 
 
+@must_hold
 def replica_holds_a_room_again_after_a_forgotten_join():
     """A's join stalls while it fetches the history, and the operator forgets it. Then B joins that room. B's user must be able
     to send. In the control A has not tried to join."""

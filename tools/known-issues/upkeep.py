@@ -347,6 +347,7 @@ def backup_leaves_the_descriptors_free():
     require(health.status == 200, f"/health gets {health}, and the log ends with: {server.log.read_text()[-80:]}")
 
 
+@must_hold
 def room_works_after_deletion_and_a_new_join():
     """A room is deleted on every replica, as the guide says, and joined again. If that join succeeds, its user must be able to send.
     In the control the operator also runs `--undo` on the other replicas."""

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{EventId, Pdu, ServerName, base64, json};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64, json};
 use roomstate_federation::ClientError;
 use roomstate_matrix::RemoteHistory;
 use roomstate_node::intake::Provenance;
@@ -195,6 +195,11 @@ impl replicas::Host for SyncHost {
     fn follow_deletions(&self) -> BoxFuture<'static, Result<(), JobError>> {
         let server = self.server();
         async move { Ok(server?.follow_deletions().await?) }.boxed()
+    }
+
+    fn undelete(&self, room_id: RoomId) -> BoxFuture<'static, Result<(), JobError>> {
+        let server = self.server();
+        async move { Ok(server?.undelete_room(&room_id).await.map(drop)?) }.boxed()
     }
 
     fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError> {

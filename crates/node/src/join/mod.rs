@@ -455,8 +455,9 @@ impl Joins {
 
     /// Ends the refusal of a deleted room, for a join that a contact has taken.
     pub async fn undelete(&self, room_id: &RoomId) -> Result<(), JobError> {
-        let (rooms, room_id) = (self.rooms.clone(), room_id.clone());
-        if errors::blocking_job(move || rooms.undelete(&room_id)).await? {
+        let (rooms, id) = (self.rooms.clone(), room_id.clone());
+        if errors::blocking_job(move || rooms.undelete(&id)).await? {
+            self.residency.replicas.note_rejoined(room_id);
             // A join goes ahead without copies. The replicas are told again until they have heard.
             let _ = self.residency.replicas.save_records(None).await;
         }
@@ -479,6 +480,7 @@ impl Joins {
             join.ended.cancel();
         }
         if self.has_only_fetched_part_of(room_id).await {
+            self.residency.replicas.note_discarded(room_id);
             let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
             errors::blocking_job(move || rooms.discard(&room_id)).await?;
         }

@@ -339,7 +339,7 @@ async fn keep_partial(
     let deadline = tokio::time::Instant::now() + Timers::DEFAULT.replicas.copy_pull;
     for room_id in rooms.iter().filter(|_| awaits_whole) {
         match replicas.0.rooms.get(room_id) {
-            None => replicas.room_mentioned_by(sender),
+            None => replicas.room_needed_by(sender, room_id),
             Some(room) if room.is_whole() => {}
             Some(room) => {
                 replicas.0.syncing.room(&room).heard_from(sender, true);

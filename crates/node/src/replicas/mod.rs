@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, HostPort, Keyring, MatrixError, now};
 use roomstate_protocol::readiness::Need;
 use roomstate_protocol::replicas::{Inventory, InventoryInput, Replica};
@@ -71,6 +71,8 @@ struct Shared {
     taken: records::Taken,
     /// The replicas whose lists of rooms are to be read again, although they have not changed.
     to_reread: Mutex<HashSet<ServerName>>,
+    /// The rooms that have gone with a forgotten join, since those lists were read.
+    discarded: Mutex<HashSet<RoomId>>,
 }
 
 /// What the replicas need from the server's intake.
@@ -100,6 +102,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Carries out the deletions of rooms that have come back from a replica, and their undoing.
     fn follow_deletions(&self) -> BoxFuture<'static, Result<(), JobError>>;
+
+    /// Stops refusing a deleted room.
+    fn undelete(&self, room_id: RoomId) -> BoxFuture<'static, Result<(), JobError>>;
 
     /// [Marks](roomstate_store::RoomFiles::mark_all) all rooms that the server has anything of. It blocks.
     fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError>;
@@ -143,6 +148,7 @@ impl Replicas {
             inventory: Mutex::new(inventory),
             wake: Notify::new(),
             to_reread: Mutex::default(),
+            discarded: Mutex::default(),
             are_heard,
             taken: records::Taken::new(&names),
             context,
@@ -266,6 +272,21 @@ impl Replicas {
             self.0.to_reread.lock().insert(name.clone());
             self.tell(InventoryInput::UnknownRoom(name));
         }
+    }
+
+    /// Says that a room has gone without being deleted. It is fetched again once a replica needs it here.
+    pub fn note_discarded(&self, room_id: &RoomId) {
+        if !self.all().is_empty() {
+            self.0.discarded.lock().insert(room_id.clone());
+        }
+    }
+
+    /// Fetches a room that we do not hold, and of which a replica wants a copy saved.
+    fn room_needed_by(&self, name: &ServerName, room_id: &RoomId) {
+        if self.0.discarded.lock().remove(room_id) {
+            self.0.to_reread.lock().insert(name.clone());
+        }
+        self.room_mentioned_by(name);
     }
 
     /// Says that a server has asked about a room that we do not hold. A replica's is then fetched.

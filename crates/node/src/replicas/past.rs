@@ -14,8 +14,13 @@ pub(super) fn held_room(
     sender: &ServerName,
     room_id: Option<RoomId>,
 ) -> Result<RoomHandle, MatrixError> {
-    room_id.and_then(|room_id| replicas.0.rooms.get(&room_id)).ok_or_else(|| {
-        replicas.room_mentioned_by(sender);
+    let room_id = room_id.ok_or_else(|| MatrixError::bad_json("the event names no room"))?;
+    if replicas.0.rooms.require_not_deleted(&room_id).is_err() {
+        let cure = "that room is deleted here: run `roomstate delete-room --undo` on this replica";
+        return Err(MatrixError::forbidden(cure));
+    }
+    replicas.0.rooms.get(&room_id).ok_or_else(|| {
+        replicas.room_needed_by(sender, &room_id);
         errors::unavailable("this server does not hold the room yet")
     })
 }

@@ -80,6 +80,9 @@ struct Changed {
     /// The events that must have resolved first, and their room.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     past: Option<(RoomId, Vec<EventId>)>,
+    /// A room that the sender had deleted, and has just joined again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rejoined: Option<RoomId>,
 }
 
 impl Taken {
@@ -100,7 +103,25 @@ impl Replicas {
     pub(crate) async fn save_row(&self, row: Row, event: Option<&Pdu>) -> Result<(), JobError> {
         let past =
             event.map(|it| (it.room_id().into(), [it.prev_events(), it.auth_events()].concat()));
-        self.place_change(Changed { room_id: None, row: Some(row), past }).await.map(drop)
+        self.place_change(Changed { row: Some(row), past, ..Changed::default() }).await.map(drop)
+    }
+
+    /// Has every replica stop refusing a deleted room that we have joined again, or none could save a
+    /// copy of its events. One that is silent is told for as long as we run, and the room is not deleted anew.
+    pub(crate) fn note_rejoined(&self, room_id: &RoomId) {
+        self.reread_room_lists();
+        for replica in self.all() {
+            let (shared, room_id) = (self.0.clone(), room_id.clone());
+            self.0.context.stop.spawn(async move {
+                let changed = Changed { rejoined: Some(room_id.clone()), ..Changed::default() };
+                let tell = || shared.client.post(&replica.name, CHANGED_PATH).json(&changed).send();
+                let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
+                while shared.rooms.require_not_deleted(&room_id).is_ok() && tell().await.is_err() {
+                    let pause = backoff.fail(&mut rand::rng());
+                    tokio::time::sleep(pause).await;
+                }
+            });
+        }
     }
 
     /// Gets the remains of replaced rows off the disk in a moment, once for all who ask meanwhile.
@@ -372,7 +393,10 @@ async fn take_changes(
     if !replicas.0.context.is_replica(&request.origin) {
         return Err(super::not_listed());
     }
-    let Changed { room_id, row, past } = request.json()?;
+    let Changed { room_id, row, past, rejoined } = request.json()?;
+    if let Some(room_id) = rejoined {
+        replicas.host().undelete(room_id).await?;
+    }
     if let Some((room_id, events)) = past {
         let room = super::past::held_room(&replicas, &request.origin, Some(room_id))?;
         super::past::pull_until_resolved(&replicas, &room, &request.origin, events).await?;
