@@ -326,6 +326,7 @@ def stream_after_a_move_repeats_nothing():
             require(news.get("limited") or not is_repeated, f"answer {turn + 1} gives all of the room's events again, without `limited`")
 
 
+@must_hold
 def backup_leaves_the_descriptors_free():
     """With 1,024 descriptors, a server has 185 rooms that a Matrix server keeps loaded, which is within their share. A backup must succeed,
     and 120 long polls must then leave it able to answer. In the control no backup is taken."""
