@@ -262,6 +262,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member showed a message that evades a ban](bugs/a-member-showed-a-message-that-evades-a-ban.md).
 - [Absent witnesses stalled a member's whole feed at a kicked moderator's redaction](bugs/absent-witnesses-stalled-a-feed-at-a-redaction.md).
 - [A backup took a fifth descriptor for each loaded room, and kept it](bugs/a-backup-took-a-fifth-descriptor-for-each-room.md).
+- [After a deletion and a new join, a banned server ended a restored server's wait](bugs/a-deletion-let-an-old-list-of-residents-win.md).
 - [After one failed write in `age_notes`, an old folder passed for the present](bugs/a-failed-note-hid-an-old-folder.md).
 - [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
 - [One 404 from a reverse proxy ended a refill without any of the copied rows](bugs/a-proxy-s-404-ended-a-refill.md).

@@ -200,6 +200,7 @@ def replica_that_was_out_catches_up_before_it_answers():
     require(not any(wrong.values()), f"/ready is {c.call('/ready').status}, and {[what for what, is_so in wrong.items() if is_so]}")
 
 
+@must_hold
 def banned_server_ends_no_loss_after_a_deletion():
     """After its backup, A deletes a room, joins it again through Y, and bans X's user. A is restored, with its `age_notes` intact,
     while Y is down. X has not heard of its ban. In the control the room is not deleted."""

@@ -296,7 +296,7 @@ impl Database {
     }
 
     /// How many commits have changed something, here or in a file that this one has replaced.
-    pub(crate) fn commits(&self) -> u64 {
+    pub fn commits(&self) -> u64 {
         self.counts.commits
     }
 

@@ -91,6 +91,10 @@ pub(super) fn write(
     room_id: &RoomId,
     residents: &Residents,
 ) -> Result<(), JobError> {
+    // A deletion ends the list, so its own count of changes begins anew. The folder's goes on.
+    let commits = context.records.transact(|it| Ok(it.commits()))?;
+    let version = if residents.is_known() { residents.version.max(commits) } else { 0 };
+    let residents = &Residents { version, ..residents.clone() };
     let note = serde_json::to_vec(residents).map_err(JobError::internal)?;
     if let Err(error) = context.folder.set_residents_note(room_id, &note) {
         context.stop.fail(format!("the note of the residents of {room_id}: {error}"));

@@ -90,6 +90,9 @@ impl RoomFiles {
     /// Records that the operator wants a room. That ends its deletion, also one that this disk has lost
     /// and a replica may yet hand back. Says whether it was deleted here. No event comes back by this.
     pub fn undelete(&self, room_id: &RoomId) -> io::Result<bool> {
+        if self.is_deleted(room_id) && self.losses.all().is_empty() {
+            remove_if_there(&self.folder.residents_note_file(room_id))?;
+        }
         self.records.transact(|records| {
             marks::give_new(records, room_id)?;
             Ok(self.deleted.write().remove(room_id))
@@ -178,11 +181,13 @@ impl RoomFiles {
         REPLACEMENTS.iter().try_for_each(|it| remove_database(&file.with_extension(it)))?;
         remove_if_there(&CommitCount::path(&file))?;
         self.folder.age_note(&file).iter().try_for_each(|note| remove_if_there(note))?;
-        // The second is the note of earlier releases.
         let note = self.folder.residents_note_file(room_id);
-        [&note, &note.with_extension("removals")]
-            .into_iter()
-            .try_for_each(|it| remove_if_there(it))?;
+        // A backup may bring the room back, and must not believe those who were banned since.
+        if !(self.is_deleted(room_id) && self.folder.has_notes_outside()) {
+            remove_if_there(&note)?;
+        }
+        // That is the note of earlier releases.
+        remove_if_there(&note.with_extension("removals"))?;
         self.folder.damaged_copies_of(&file).iter().try_for_each(|copy| remove_if_there(copy))?;
         sync_folder_of(&file)?;
         self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
