@@ -267,7 +267,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
 - [One 404 from a reverse proxy ended a refill without any of the copied rows](bugs/a-proxy-s-404-ended-a-refill.md).
 - [After a forgotten join, a replica never took that room again, and the other's sends got 429](bugs/a-replica-never-took-a-forgotten-room-again.md).
+- [After a restore on default settings, nobody could speak or join in a room whose only notary the server was](bugs/a-restore-on-default-settings-lost-the-notary.md).
 - [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
+- [On default settings, a folder that was put back went unnoticed](bugs/default-settings-missed-a-folder-that-was-put-back.md).
 - [Over a slow link, large create events kept a restarted replica from becoming ready](bugs/large-create-events-kept-a-replica-from-becoming-ready.md).
 - [After a deletion on all replicas, a new join succeeded, and then no send did](bugs/no-send-worked-after-a-deletion-and-a-new-join.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).

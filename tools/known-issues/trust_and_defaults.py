@@ -423,6 +423,7 @@ def removed_resident_acknowledges_no_message():
     require(try_send(resident, room, {"body": "hello"}).status != 200, "A acknowledges a message that can reach nobody")
 
 
+@must_hold
 def folder_that_is_put_back_on_default_settings_is_noticed():
     """On default settings, only the data folder is put back to before a ban, while the other resident is down.
     The server must not give a present without the ban. In the control the key lies outside the folder."""
@@ -512,6 +513,7 @@ def loss_beside_many_residents_needs_no_operator():
     first.require_ready(90)
 
 
+@must_hold
 def restore_on_default_settings_gives_a_room_that_works():
     """A server on default settings loses its data folder, and is restored from a backup. Its user must be able to speak in
     its own room, and a new server to join. In the control the key lies outside the folder."""

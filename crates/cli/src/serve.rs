@@ -56,7 +56,7 @@ pub struct Args {
     #[arg(long = "notary", value_name = "HOST:PORT")]
     notaries: Vec<String>,
     /// For trying out several servers at home: accept self-signed certificates and private addresses,
-    /// and do not limit 127.0.0.1 as if it were one server.
+    /// do not limit 127.0.0.1 as if it were one server, and make no DIR.notes beside the data folder.
     // It saves a trial from needing certificates and public addresses. No gain was measured. It is
     // off because others could then pose as any server, or aim our requests at internal services.
     // Use it only on one machine or a private network. See journal/wire.md and
@@ -92,7 +92,13 @@ pub fn settings(args: Args) -> Result<Settings> {
         ("limits.proxies", args.trial.then(|| "127.0.0.1,::1".to_owned())),
     ];
     let flags = flags.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?)));
-    Settings::load(args.config.as_deref(), environment(), flags.chain(args.set))
+    let mut settings =
+        Settings::load(args.config.as_deref(), environment(), flags.chain(args.set))?;
+    if !args.trial && settings.age_notes.is_none() && settings.place_for_age_notes().is_none() {
+        let data = PathBuf::from_iter(std::path::absolute(&settings.data)?.components());
+        settings.age_notes = Some(data.with_added_extension("notes"));
+    }
+    Ok(settings)
 }
 
 /// The variables that could be settings.

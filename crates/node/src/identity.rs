@@ -132,6 +132,39 @@ pub(crate) fn open_server_key(
     Ok(key)
 }
 
+/// Brings back the secrets that were lost with the data folder, if its notes have them. Whoever removes
+/// the key to get a new one leaves the file of its succession.
+pub(crate) fn recall_secrets(path: &Path, folder: &Folder) -> Result<()> {
+    let secrets = secrets_and_copies(path, folder);
+    if secrets.iter().any(|(file, _)| file.try_exists().unwrap_or(true)) {
+        return Ok(());
+    }
+    secrets.iter().try_for_each(|(file, copy)| copy_secret(copy, file))
+}
+
+/// Copies the secrets that lie in the data folder to its notes, since they are in no backup.
+pub(crate) fn note_secrets(path: &Path, folder: &Folder) {
+    let secrets = secrets_and_copies(path, folder);
+    if let Err(error) = secrets.iter().try_for_each(|(file, copy)| copy_secret(file, copy)) {
+        tracing::warn!("cannot keep the signing key outside the data folder: {error:#}");
+    }
+}
+
+fn secrets_and_copies(key: &Path, folder: &Folder) -> Vec<(PathBuf, PathBuf)> {
+    let copy = folder.noted_signing_key().filter(|_| key == folder.signing_key());
+    let both = |copy: PathBuf| {
+        ["", "succession"].map(|it| (key.with_added_extension(it), copy.with_added_extension(it)))
+    };
+    copy.into_iter().flat_map(both).collect()
+}
+
+fn copy_secret(from: &Path, to: &Path) -> Result<()> {
+    match fs::read_to_string(from) {
+        Ok(text) if fs::read_to_string(to).ok().as_ref() != Some(&text) => write_secret(to, &text),
+        _ => Ok(()),
+    }
+}
+
 #[derive(PartialEq, serde::Serialize, serde::Deserialize)]
 struct PublicHalf {
     key_id: String,

@@ -58,10 +58,11 @@ pub struct Settings {
     pub data: PathBuf,
     /// The signing key's file, by default in `data`. It is made if it is not there.
     pub signing_key: Option<PathBuf>,
-    /// A folder outside `data`, in which its age is noted. By default that of `signing_key`.
+    /// A folder outside `data`, in which its age is noted. By default that of `signing_key`, if that is
+    /// outside. Otherwise the command line makes it `DATA.notes`.
     // With it, a server notices that its folder was emptied or put back, and does not answer from
     // it. That gain was not measured; syncing the note took the median send from 6.9 to 7.7 ms. It
-    // is off while the key is in `data`, since we then know of no place outside. Set it on every
+    // is off in a trial, whose folders come and go. Give it a place that is never restored on every
     // real server. See journal/bugs/an-old-folder-lifted-a-ban.md.
     pub age_notes: Option<PathBuf>,
     /// A `KEYS` file of pinned server keys.

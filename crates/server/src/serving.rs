@@ -114,7 +114,7 @@ pub async fn serve(
     }
     let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
     tracing::info!(name = settings.name.as_str(), %listen, %api_listen, "listening");
-    if settings.place_for_age_notes().is_none() && settings.replica_names().is_empty() {
+    if !server.folder().has_notes_outside() && settings.replica_names().is_empty() {
         tracing::warn!("nothing could tell that the data folder was put back: set `age_notes`");
     }
     if settings.limits.ancient_merge_s != 0 {

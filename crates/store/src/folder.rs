@@ -130,7 +130,13 @@ impl Folder {
         (self.has_notes_outside() || database != self.server_file()).then_some(note)
     }
 
-    pub(crate) fn has_notes_outside(&self) -> bool {
+    /// Where a copy of the folder's own signing key outlasts it.
+    pub fn noted_signing_key(&self) -> Option<PathBuf> {
+        Some(self.age_notes.as_ref()?.join("signing.key"))
+    }
+
+    /// Whether the folder's age is noted outside it.
+    pub fn has_notes_outside(&self) -> bool {
         self.age_notes.is_some()
     }
 

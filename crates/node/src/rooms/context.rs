@@ -116,9 +116,11 @@ impl Context {
         )
         .into();
         let budget = |burst| Mutex::new(Budget::new(limits.sender_rates(), burst));
+        identity::recall_secrets(&key_file, &folder)?;
         let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
+        identity::note_secrets(&key_file, &folder);
         let context = Self {
             budget: budget(Timers::DEFAULT.admission.budget_burst),
             bulk_budget: budget(Timers::DEFAULT.admission.bulk_budget_burst),
