@@ -267,6 +267,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
 - [One 404 from a reverse proxy ended a refill without any of the copied rows](bugs/a-proxy-s-404-ended-a-refill.md).
 - [After a forgotten join, a replica never took that room again, and the other's sends got 429](bugs/a-replica-never-took-a-forgotten-room-again.md).
+- [A replica that was out answered from its old state before it had caught up](bugs/a-replica-that-was-out-answered-from-its-old-state.md).
+- [A replica that was out gave a backup and an export with 200, without acknowledged events](bugs/a-replica-that-was-out-gave-an-old-backup.md).
 - [After a restore on default settings, nobody could speak or join in a room whose only notary the server was](bugs/a-restore-on-default-settings-lost-the-notary.md).
 - [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
 - [On default settings, a folder that was put back went unnoticed](bugs/default-settings-missed-a-folder-that-was-put-back.md).

@@ -149,6 +149,7 @@ def deletion_drops_no_acknowledged_leave():
     require(not lost, f"the user stays joined, and acknowledged events are on no disk: {lost}")
 
 
+@must_hold
 def backup_of_a_replica_that_is_out_is_refused():
     """C is cut off until the others call it out. They acknowledge a message and a new room. C is then asked for a backup and an
     export. In the control it is not cut off."""
@@ -180,6 +181,7 @@ def backup_through_the_balancer_is_whole():
     require(not lacking and not unlisted, f"the backup gets {backup.status} and lacks {lacking}. The user's rooms get {listed.status} and lack {len(unlisted)}")
 
 
+@must_hold
 def replica_that_was_out_catches_up_before_it_answers():
     """C is paused until the others call it out. They acknowledge a ban, a redaction and a new room. C is resumed and asked, and its
     links come back a second later. In the control it is asked after 15 seconds."""

@@ -79,6 +79,11 @@ pub(crate) async fn guard(
     {
         return guard_stranger(&server, next.run(request).await);
     }
+    if room_id.as_ref().is_some_and(|it| server.members.in_charge(it).is_none())
+        && !is_among(&REPAIRS)
+    {
+        require_in_sync(&server, request.method())?;
+    }
     let gated = || gated_room(&server, room_id.as_ref()?);
     if let Some(room) = gated().filter(|_| !is_among(&REPAIRS) && !is_among(&AT_AN_EVENT)) {
         room.wait_briefly_until_serving().await;
@@ -100,6 +105,16 @@ pub(crate) async fn guard(
     match is_denial && may_have_lost(&server, room_id.as_ref(), is_about_join) {
         true => Err(errors::unavailable(MAY_HAVE_LOST)),
         false => Ok(response),
+    }
+}
+
+/// A write is refused as it would be for want of a copy.
+fn require_in_sync(server: &Server, method: &Method) -> Result<(), MatrixError> {
+    let reason = "this server has been cut off from its replicas: see `roomstate status`";
+    match server.replicas().may_be_out() {
+        false => Ok(()),
+        true if method == Method::GET => Err(errors::unavailable(reason)),
+        true => Err(errors::overloaded(reason)),
     }
 }
 

@@ -317,6 +317,20 @@ pub(super) async fn hold_every_room_of(
     }
 }
 
+/// Takes the rooms and the rows of a replica that lacks none itself.
+pub(super) async fn hold_complete_list_of(
+    replicas: &Replicas,
+    replica: &ServerName,
+) -> Result<(), ClientError> {
+    match hold_rooms_of(replicas, replica, UNSEEN, Standing::Joining).await? {
+        Page { version: UNSEEN, .. } => Err(lacks_key(replica)),
+        Page { is_complete: false, .. } => {
+            Err(ClientError::BadResponse("it is catching up itself".into()))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Has a replica name its run and its [`View`].
 pub(super) async fn ask_for_run(
     replicas: &Replicas,
@@ -334,7 +348,7 @@ async fn hold_rooms_of(
 ) -> Result<Page, ClientError> {
     if seen == UNSEEN {
         // What is taken before a replica's run is known does not count.
-        if !replicas.0.syncing.runs.knows(replica) {
+        if replicas.0.syncing.runs.of(replica).is_none() {
             read_page(replicas, replica, seen, "").await?;
         }
         // The keys of the rooms' create events come first, and so does which rooms were deleted.
@@ -428,7 +442,7 @@ async fn read_page(
         return Err(ClientError::BadResponse("another list of replicas".into()));
     }
     generations.examine(name, page.generation, page.own_loss.is_some()).await?;
-    if page.lacks_records && !replicas.has_room_list() {
+    if page.lacks_records && !replicas.has_own_records() {
         generations.note_lacking(name);
     }
     if let Some(loss) = page.own_loss {
@@ -500,7 +514,7 @@ async fn serve_rooms(
         let loss = OwnLoss { noticed_ms, is_unnoted };
         generations.share_loss_of(&origin, loss, &replicas.0.rooms).await?;
     }
-    let is_complete = replicas.has_room_list();
+    let is_complete = replicas.has_own_records();
     let mut page = Page { version: UNSEEN, is_complete, ticket, ..Page::default() };
     // For any other server the list also changes with memberships, so it has no version.
     if is_replica {

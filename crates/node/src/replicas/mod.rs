@@ -11,6 +11,7 @@ mod in_sync;
 mod inventory;
 mod past;
 mod records;
+mod returning;
 mod watching;
 
 use std::collections::{BTreeSet, HashSet};
@@ -173,6 +174,7 @@ impl Replicas {
         self.0.host.get_or_init(|| Box::new(host));
         self.0.context.stop.spawn(inventory::Driver::new(self.clone()).run());
         self.0.context.stop.spawn(watching::keep_watching(self.clone()));
+        self.0.context.stop.spawn(returning::keep_catching_up(self.clone()));
         for Replica { name, .. } in self.all() {
             self.0.context.stop.spawn(records::keep_telling(self.clone(), name));
         }
@@ -198,6 +200,7 @@ impl Replicas {
         let behind = rooms.matching(|it| it.summary().standing == Standing::Behind);
         names.extend(behind.iter().flat_map(|room| syncing.room(room).awaited()));
         self.0.in_sync.peek(|it| names.extend(it.awaited().cloned()));
+        names.extend(self.all().into_iter().map(|it| it.name).filter(|_| self.may_be_out()));
         names.into_iter().collect()
     }
 
@@ -252,6 +255,11 @@ impl Replicas {
 
     /// Whether the server's list of rooms is known to be complete.
     pub fn has_room_list(&self) -> bool {
+        self.has_own_records() && !self.may_be_out()
+    }
+
+    /// Whether the server has all rooms and rows that its disk has ever had.
+    fn has_own_records(&self) -> bool {
         let losses = self.0.context.losses.outstanding();
         *self.0.are_heard.borrow() && losses.iter().all(|it| it.room_id.is_some())
     }

@@ -61,6 +61,6 @@ async fn hand_over(replicas: Replicas, order: HandOver) {
 
 async fn take_all_from(replicas: &Replicas, name: &ServerName) -> Result<(), ClientError> {
     inventory::hold_every_room_of(replicas, name).await?;
-    replicas.0.syncing.take_all_rooms_from(name).await;
+    replicas.0.syncing.take_rooms_from(name, |_| true).await;
     inventory::ask_for_run(replicas, name).await
 }

@@ -14,14 +14,16 @@ use tokio::time::timeout;
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS, pull};
-use crate::{LiveRoom, Priority};
+use crate::{LiveRoom, Priority, RoomHandle};
 
 /// How many rooms are kept loaded for this at a time.
 const ROOMS_AT_ONCE: usize = 16;
 
 /// The rooms that replicas are handing over.
 #[derive(Default)]
-pub(super) struct HandOvers(Mutex<HashMap<(RoomId, ServerName), Weak<HandOver>>>);
+pub(super) struct HandOvers(Mutex<HashMap<(RoomId, ServerName), Waiters>>);
+
+type Waiters = Vec<Weak<HandOver>>;
 
 #[derive(Default)]
 struct HandOver {
@@ -30,9 +32,14 @@ struct HandOver {
 }
 
 impl Syncing {
-    /// Returns once every room has all that the replica had when this was called.
-    pub(crate) async fn take_all_rooms_from(&self, replica: &ServerName) {
-        let rooms = Vec::from_iter(self.rooms.all().iter().map(|it| it.room_id().clone()));
+    /// Returns once every wanted room has all that the replica had when this was called.
+    pub(crate) async fn take_rooms_from(
+        &self,
+        replica: &ServerName,
+        is_wanted: fn(&RoomHandle) -> bool,
+    ) {
+        let rooms =
+            Vec::from_iter(self.rooms.matching(is_wanted).iter().map(|it| it.room_id().clone()));
         let take = |room_id| self.take_room_from(room_id, replica);
         stream::iter(rooms).for_each_concurrent(ROOMS_AT_ONCE, take).await;
     }
@@ -41,8 +48,13 @@ impl Syncing {
         let hand_over = Arc::<HandOver>::default();
         {
             let mut all = self.hand_overs.0.lock();
-            all.retain(|_, it| it.strong_count() > 0);
-            all.insert((room_id.clone(), replica.clone()), Arc::downgrade(&hand_over));
+            all.retain(|_, waiters| {
+                waiters.retain(|it| it.strong_count() > 0);
+                !waiters.is_empty()
+            });
+            all.entry((room_id.clone(), replica.clone()))
+                .or_default()
+                .push(Arc::downgrade(&hand_over));
         }
         while let Some(room) = self.rooms.get(&room_id) {
             self.room(&room).heard_from(replica, true);
@@ -56,20 +68,22 @@ impl Syncing {
 /// An ordinary sync, or one that leaves nothing out if the server is handing over.
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
     let key = (sync.room.room_id().clone(), request.name.clone());
-    let hand_over = syncing.hand_overs.0.lock().get(&key).and_then(Weak::upgrade);
+    let hand_overs = Vec::from_iter(
+        syncing.hand_overs.0.lock().get(&key).into_iter().flatten().filter_map(Weak::upgrade),
+    );
     let mut request = request.clone();
-    if let Some(hand_over) = &hand_over {
+    for hand_over in &hand_overs {
         request.is_after_loss = true;
         if !hand_over.has_begun.swap(true, Ordering::AcqRel) {
             (request.cursor, request.goal) = (None, None);
         }
     }
     let report = pull::sync_with(syncing, sync, &request).await;
-    if let Some(hand_over) = hand_over.filter(|_| has_handed_over(Some(report.outcome))) {
+    if !hand_overs.is_empty() && has_handed_over(Some(report.outcome)) {
         // A room that serves takes a postponed event as held, but would not hand it on yet.
         let is_settled = |room: &mut LiveRoom| Ok(room.postponed().is_empty());
         if matches!(sync.room.run_admitted(Priority::Live, is_settled).await, Ok(true)) {
-            hand_over.done.notify_one();
+            hand_overs.iter().for_each(|it| it.done.notify_one());
         }
     }
     report

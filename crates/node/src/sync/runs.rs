@@ -50,9 +50,9 @@ impl Runs {
         self.excused.lock().as_ref() == Some(replica)
     }
 
-    /// Whether a replica has named any run.
-    pub fn knows(&self, replica: &ServerName) -> bool {
-        self.known.lock().contains_key(replica)
+    /// The run that a replica has last named.
+    pub fn of(&self, replica: &ServerName) -> Option<u32> {
+        self.known.lock().get(replica).copied()
     }
 
     /// Changes whenever a replica names a run that is new to us, or another one is excused.

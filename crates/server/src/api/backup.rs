@@ -61,6 +61,9 @@ pub(super) async fn backup(
     partial.require(server.is_ready() && !server.may_lack_rooms())?;
     let turn = server.backups.clone().try_acquire_owned();
     let turn = turn.map_err(|_| errors::overloaded("another backup is under way"))?;
+    if !partial.is_asked() {
+        server.replicas().catch_up().await?;
+    }
     let databases = stream::once(copy_databases(server.clone(), partial)).try_flatten();
     let keys = stream::once(async move {
         drop(turn);

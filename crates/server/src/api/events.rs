@@ -189,7 +189,7 @@ pub(super) async fn export(
     let (length, assumed, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
     // Events may have begun or ceased to wait while that job was in the queue.
     let waiting = [(WAITING_HEADER, assumed + waiting.max(unresolved()))];
-    partial.require(is_whole)?;
+    partial.require(is_whole && !server.replicas().may_be_out())?;
     let (after, late_before) = after.map(|it| split_token(&it)).unzip();
     let list_late = move |room: &mut LiveRoom| {
         room.require_incarnation(incarnation).map(|()| made_whole_since(room, late_before))

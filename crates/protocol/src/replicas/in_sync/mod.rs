@@ -32,6 +32,10 @@ pub struct InSync {
     has_heard_all: bool,
     /// Until when this server is sure not to have been fenced off.
     in_touch_until: Option<Time>,
+    /// When the newest request was made that a replica has answered, unless they were given up since.
+    last_contact: Option<Time>,
+    /// When an answer has last ended a silence in which this server may have been out, until it has caught up.
+    returned_at: Option<Time>,
 }
 
 /// What a server does about the one replica that is silent.
@@ -128,6 +132,8 @@ impl InSync {
             is_ready: false,
             has_heard_all: false,
             in_touch_until: None,
+            last_contact: None,
+            returned_at: None,
         };
         if !new.has_spare {
             new.step_back(Stage::Returning);
@@ -153,7 +159,7 @@ impl InSync {
 
     /// Notes that the operator has given up the replicas that do not answer.
     pub fn give_up(&mut self) {
-        self.has_heard_all = true;
+        (self.has_heard_all, self.last_contact, self.returned_at) = (true, None, None);
         self.absence.take_if(|it| it.stage == Stage::Returning);
     }
 
@@ -175,6 +181,10 @@ impl InSync {
         if last.as_ref().is_some_and(|it| it.run != run) && self.stage() == Some(Stage::Fenced) {
             self.epoch += 1;
         }
+        if self.is_alone(now) {
+            self.returned_at = Some(now);
+        }
+        self.last_contact = self.last_contact.max(Some(asked.at));
         self.follow(now, name, &view);
         let until = asked.at + self.silence;
         self.in_touch_until = self.in_touch_until.filter(|it| now < *it).map(|it| it.max(until));
@@ -188,6 +198,39 @@ impl InSync {
             self.has_heard_all = true;
             self.in_touch_until = self.in_touch_until.max(Some(at + self.silence));
         }
+    }
+
+    /// Rule 7: whether the others may have gone on without this server, which has not caught up since.
+    pub fn may_be_out(&self, now: Time) -> bool {
+        self.returned_at.is_some() || self.is_alone(now)
+    }
+
+    /// Whether it has to catch up for that, and has been answered again.
+    pub fn has_returned(&self) -> bool {
+        self.returned_at.is_some()
+    }
+
+    /// Notes that it has all that was acknowledged before this time.
+    pub fn note_caught_up(&mut self, as_of: Time) {
+        self.returned_at.take_if(|it| *it <= as_of);
+    }
+
+    /// How many replicas must hand over, for this server to have all that was acknowledged with `copies`.
+    /// What it lacks is on more than that many others, of which none is out.
+    pub fn needed_to_catch_up(&self, copies: usize) -> usize {
+        let counting = self.replicas.len() - usize::from(self.stage() == Some(Stage::Out));
+        if self.has_spare && self.last_contact.is_some() {
+            counting.saturating_sub(copies)
+        } else {
+            0
+        }
+    }
+
+    /// Only one is out at a time, so a server that calls another out is not.
+    fn is_alone(&self, now: Time) -> bool {
+        self.has_spare
+            && self.stage() != Some(Stage::Out)
+            && self.last_contact.is_some_and(|it| now >= it + self.silence)
     }
 
     /// Rule 2: what this server has to take before it may say that the fenced replica is out.
