@@ -1,7 +1,7 @@
 //! The server's signing key.
 //!
 //! It may be all that is left of a server, so it also tells a first start from a lost machine. A key
-//! that roomstate has made counts as used, unless the empty file `KEY.unused` still lies beside it. So a
+//! that roomstate has made counts as used, unless the file `KEY.unused` beside it names it. So a
 //! copy of the key alone is evidence enough, and its file is never written to.
 
 use std::fs;
@@ -12,12 +12,17 @@ use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use roomstate_event::{ServerName, SigningKey};
 use roomstate_protocol::Timers;
-use roomstate_store::{Cause, Folder, Losses, private_file, remove_if_there, sync_folder_of};
+use roomstate_store::{
+    Cause, Database, Folder, Losses, RoomFiles, copied, private_file, remove_if_there,
+    sync_folder_of,
+};
 
 use crate::Records;
 
-/// The public half of the key that the server last ran with, in one row.
+/// The public half of the key that the server last ran with, in the row without a name.
 const TABLE: &str = "signing key";
+/// This row is there if that key lay outside the data folder.
+const OUTSIDE: &[u8] = b"outside";
 
 /// How the ID of a key begins that roomstate has made.
 const MADE_HERE: &str = "ed25519:rs_";
@@ -25,20 +30,56 @@ const MADE_HERE: &str = "ed25519:rs_";
 /// Reads a key for a server's first start, or makes one if the file is not there.
 pub fn load_or_create_unused_key(server: &ServerName, path: &Path) -> Result<SigningKey> {
     if path.try_exists().is_ok_and(|exists| !exists) {
-        let mark = private_file().write(true).create(true).truncate(true).open(unused_mark(path));
-        mark.with_context(|| cannot_use(path))?;
+        let key = new_key(server);
+        // Others may read it, since a service manager moves it to where the server runs as another user.
+        fs::write(unused_mark(path), key.key_id()).with_context(|| cannot_use(path))?;
+        write_secret(path, &key.to_file_text()).with_context(|| cannot_use(path))?;
     }
-    load_or_create_key(server, path)
+    load_key(server, path)
 }
 
 /// Whether a key's file shows that some server has run with it. Of a key that was made elsewhere, only
-/// its succession key can tell.
-pub(crate) fn has_been_used(server: &ServerName, path: &Path, data: &Path) -> bool {
-    load_key(server, path).is_ok_and(|key| {
-        path.with_added_extension("succession").exists()
-            || key.key_id().starts_with(MADE_HERE)
-                && !unused_marks(path, data).iter().any(|mark| mark.exists())
-    })
+/// its succession key can tell. One outside the folder that cannot be read is an error, since the
+/// folder must not be judged without it.
+pub(crate) fn has_been_used(server: &ServerName, path: &Path, data: &Path) -> Result<bool> {
+    match load_key(server, path) {
+        Ok(key) => {
+            Ok(path.with_added_extension("succession").exists() || lacks_its_mark(&key, path, data))
+        }
+        Err(error) if path.try_exists().unwrap_or(true) && !path.starts_with(data) => Err(error),
+        Err(_) => Ok(path.exists()),
+    }
+}
+
+/// Whether roomstate has made the key, and nothing says that it is unused. Earlier marks are empty.
+fn lacks_its_mark(key: &SigningKey, path: &Path, data: &Path) -> bool {
+    let marks = unused_marks(path, data).into_iter().filter(|it| it.exists());
+    let mut named = marks.map(|mark| fs::read_to_string(mark).unwrap_or_default());
+    key.key_id().starts_with(MADE_HERE) && !named.any(|it| it.is_empty() || it == key.key_id())
+}
+
+/// Records a loss if a used key comes to a folder that has only been started with another, and is
+/// still empty. That start came before the key of a lost machine was back.
+pub(crate) fn check_returning_key(
+    (server, path, data): (&ServerName, &Path, &Path),
+    records: &Records,
+    losses: &Losses,
+) -> Result<()> {
+    let (Some(last), Ok(key)) = (last_key(records)?, load_key(server, path)) else { return Ok(()) };
+    // A key that was made to replace the last one has its appointment.
+    let is_related =
+        fs::read_to_string(path)?.contains(&last.key_id) || last.key_id == key.key_id();
+    let is_empty = |records: &mut Database| {
+        let mut joins = 0;
+        records.each(copied::JOINS, |_, _| joins += 1)?;
+        Ok(joins + RoomFiles::listed_in(records)?.len() == 0)
+    };
+    if !is_related && lacks_its_mark(&key, path, data) && records.transact(is_empty)? {
+        let detail =
+            "the data folder is empty, but its new signing key seems to have been used before";
+        losses.record(None, Cause::OldDisk, detail.into())?;
+    }
+    Ok(())
 }
 
 /// Records that a server has run with the key.
@@ -97,8 +138,15 @@ pub(crate) fn open_server_key(
     records: &Records,
     losses: &Losses,
 ) -> Result<SigningKey> {
-    let last = records.transact(|records| records.get(TABLE, b""))?;
-    let last = last.and_then(|json| serde_json::from_slice::<PublicHalf>(&json).ok());
+    let (last, is_outside) = (last_key(records)?, path != folder.signing_key());
+    let was_outside = records.transact(|records| records.get(TABLE, OUTSIDE))?.is_some();
+    // A new key would retire the true one for good.
+    ensure!(
+        is_outside || !was_outside || path.exists(),
+        "this folder has run with a signing key outside it: set `signing_key`. If that key is gone \
+         for good, make a new one with: roomstate key {} --name {server}",
+        path.display(),
+    );
     if path == folder.signing_key()
         && let Some(fault) = last.as_ref().and_then(|last| last.fault_of(server, path))
     {
@@ -129,7 +177,17 @@ pub(crate) fn open_server_key(
         );
         records.transact(|records| records.put(TABLE, b"", &serde_json::to_vec(&public)?))?;
     }
+    records.transact(|records| match (was_outside, is_outside) {
+        (false, true) => records.put(TABLE, OUTSIDE, b""),
+        (true, false) => records.delete(TABLE, OUTSIDE),
+        _ => Ok(()),
+    })?;
     Ok(key)
+}
+
+fn last_key(records: &Records) -> Result<Option<PublicHalf>> {
+    let last = records.transact(|records| records.get(TABLE, b""))?;
+    Ok(last.and_then(|json| serde_json::from_slice(&json).ok()))
 }
 
 /// Brings back the secrets that were lost with the data folder, if its notes have them. Whoever removes

@@ -99,16 +99,21 @@ impl Context {
             &settings.data,
             Some(&settings.name),
             age_notes.as_deref(),
-            identity::has_been_used(&settings.name, &key_file, &settings.data),
+            identity::has_been_used(&settings.name, &key_file, &settings.data)?,
             on_failure,
         )?;
-        identity::mark_used(&key_file, &settings.data);
         // A replica that is off the list misses this run. One that is new has yet to hear of the others.
         let (mut replicas, noted) = (settings.replica_names(), folder.noted_replicas());
         replicas.retain(|name| noted.as_ref().is_none_or(|it| it.contains(name)));
         folder.note_replicas(&replicas);
         let partial_rooms = PartialRooms::load(records.clone())?;
         let records = Records(records);
+        identity::check_returning_key(
+            (&settings.name, &key_file, &settings.data),
+            &records,
+            &losses,
+        )?;
+        identity::mark_used(&key_file, &settings.data);
         let limits = &settings.limits;
         let allowance = Allowance::new(
             limits.stranger_waiting_mib << 20,
