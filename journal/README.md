@@ -272,6 +272,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a restore on default settings, nobody could speak or join in a room whose only notary the server was](bugs/a-restore-on-default-settings-lost-the-notary.md).
 - [One start without `--signing-key` retired the server's true key for good](bugs/a-start-without-the-key-s-flag-retired-the-key.md).
 - [On a new machine, one start without the right key hid the loss of the whole disk](bugs/a-start-without-the-right-key-hid-a-lost-machine.md).
+- [After a move, the old folder still passed for the present](bugs/after-a-move-the-old-folder-passed-for-the-present.md).
 - [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
 - [On default settings, a folder that was put back went unnoticed](bugs/default-settings-missed-a-folder-that-was-put-back.md).
 - [Over a slow link, large create events kept a restarted replica from becoming ready](bugs/large-create-events-kept-a-replica-from-becoming-ready.md).

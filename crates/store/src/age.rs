@@ -3,9 +3,12 @@
 use std::io;
 
 use crate::commit_count::CommitCount;
-use crate::files::unless_forbidden;
+use crate::files::{remove_if_there, unless_forbidden};
 use crate::losses::{has_lost_everywhere, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, format};
+
+/// More commits than a crash can have left unnoted.
+const OUTDATED_BY: u64 = 16;
 
 /// What a server finds at its start.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,17 +65,39 @@ pub(crate) fn check(
         is_key_used,
         has_running_twin: false,
     };
-    let has_running_twin = signs.age() == Age::Emptied && folder.has_running_twin();
+    let has_running_twin = signs.age() == Age::Emptied
+        && folder.other_notes().iter().any(|(_, is_running)| *is_running);
     let age = Signs { has_running_twin, ..signs }.age();
     format::set_untried_twin(records, age == Age::Twin)?;
     if !has_lost_everywhere(records)? {
         record_loss(folder, records, age)?;
     }
     if matches!(age, Age::Old | Age::Replaced | Age::Moved) {
-        records.commit_after(count.noted())?;
+        let earlier = if signs.is_new { outdate_earlier_folders(folder)? } else { 0 };
+        records.commit_after(count.noted().max(earlier))?;
         unless_forbidden(folder.remove_age_notes_of_rooms())?;
     }
     Ok(())
+}
+
+/// Makes the folders old from which rooms have moved here, and returns the highest of their ages.
+/// Twins never hold the same room.
+fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
+    let (rooms, mut highest) = (folder.room_files("db")?, 0);
+    for (notes, _) in folder.other_notes().iter().filter(|(_, is_running)| !is_running) {
+        let counts =
+            rooms.iter().filter_map(|it| Some(CommitCount::path(&notes.join(it.file_name()?))));
+        let moved = Vec::from_iter(counts.filter(|it| it.exists()));
+        if moved.is_empty() {
+            continue;
+        }
+        let age = CommitCount::recorded_of(&notes.join("server.db"))? + OUTDATED_BY;
+        CommitCount::open(&notes.join("server.db"))?.write(age)?;
+        highest = highest.max(age);
+        // The imported files count from the beginning, so these would outrank our notes.
+        moved.iter().try_for_each(|it| remove_if_there(it))?;
+    }
+    Ok(highest)
 }
 
 fn record_loss(folder: &Folder, records: &mut Database, age: Age) -> io::Result<()> {

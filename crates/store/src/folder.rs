@@ -94,20 +94,23 @@ impl Folder {
         }
     }
 
-    /// Whether the notes beside ours are those of another folder of this name, on which a server is running.
-    pub(crate) fn has_running_twin(&self) -> bool {
+    /// The notes beside ours that are of other folders of this name, and whether a server is running on each.
+    pub(crate) fn other_notes(&self) -> Vec<(PathBuf, bool)> {
         let owner_of = |notes: &Path| {
             let note = fs::read_to_string(notes.join(OWNER_NOTE)).ok()?;
             note.split_once('\n').map(|(name, path)| (name.to_owned(), PathBuf::from(path)))
         };
         let Some((notes, own)) = self.age_notes.as_ref().and_then(|it| Some((it, owner_of(it)?)))
         else {
-            return false;
+            return Vec::new();
         };
         let beside = notes.parent().and_then(|place| fs::read_dir(place).ok());
-        let mut owners =
-            beside.into_iter().flatten().flatten().filter_map(|it| owner_of(&it.path()));
-        owners.any(|(name, path)| name == own.0 && path != own.1 && lock::is_locked(&path))
+        let of_other_folder = |notes: PathBuf| {
+            let (_, path) =
+                owner_of(&notes).filter(|(name, path)| *name == own.0 && *path != own.1)?;
+            Some((notes, lock::is_locked(&path)))
+        };
+        beside.into_iter().flatten().flatten().filter_map(|it| of_other_folder(it.path())).collect()
     }
 
     /// The name that this folder's notes have in their place.
