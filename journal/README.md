@@ -276,6 +276,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One unreadable sector kept the server from ever starting again](bugs/an-unreadable-sector-stopped-every-start.md).
 - [On default settings, a folder that was put back went unnoticed](bugs/default-settings-missed-a-folder-that-was-put-back.md).
 - [Over a slow link, large create events kept a restarted replica from becoming ready](bugs/large-create-events-kept-a-replica-from-becoming-ready.md).
+- [Three replicas with `copies = 3` got ready, and could never acknowledge anything](bugs/more-copies-than-replicas-got-ready.md).
 - [After a deletion on all replicas, a new join succeeded, and then no send did](bugs/no-send-worked-after-a-deletion-and-a-new-join.md).
 - [One liar had the module skip its check, on default settings](bugs/one-liar-had-the-module-skip-its-check.md).
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).

@@ -380,6 +380,12 @@ impl Settings {
             self.federation.tls_certificate.is_some() == self.federation.tls_key.is_some(),
             "tls_certificate and tls_key go together"
         );
+        let replicas = self.replica_names().len();
+        ensure!(
+            replicas == 0 || self.copies <= replicas,
+            "copies is {}, but it counts only the other replicas, and there are {replicas}",
+            self.copies
+        );
         self.witnesses.policy()?;
         roomstate_federation::Proxies::parse(&self.limits.proxies)
             .context("cannot use limits.proxies")?;

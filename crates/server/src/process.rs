@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::Router;
 use roomstate_node::{LogSettings, Settings};
-use tracing_subscriber::filter::Targets;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use crate::{AppState, Server, federation_routes, serve};
@@ -59,6 +59,15 @@ pub fn run_with(
 }
 
 fn start_logging(settings: &LogSettings) -> Result<()> {
+    // Any other word would pass for a module, and turn the whole log off.
+    let is_unknown = |it: &&str| {
+        !it.contains('=') && !it.starts_with("roomstate") && it.parse::<LevelFilter>().is_err()
+    };
+    if let Some(word) = settings.level.split(',').find(is_unknown) {
+        anyhow::bail!(
+            "cannot use log.level: {word:?} is none of error, warn, info, debug and trace"
+        );
+    }
     // The gossip library announces itself for every room, and warns of every message that a slow
     // neighbour misses, which pulling makes up for. Naming it in the settings undoes this.
     let levels = format!("libp2p=error,{}", settings.level);
