@@ -270,6 +270,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A replica that was out answered from its old state before it had caught up](bugs/a-replica-that-was-out-answered-from-its-old-state.md).
 - [A replica that was out gave a backup and an export with 200, without acknowledged events](bugs/a-replica-that-was-out-gave-an-old-backup.md).
 - [After a restore on default settings, nobody could speak or join in a room whose only notary the server was](bugs/a-restore-on-default-settings-lost-the-notary.md).
+- [On a new machine, one stale resident ended a restored server's wait, although it knew a newer one](bugs/a-stale-resident-ended-the-wait-on-a-new-machine.md).
 - [One start without `--signing-key` retired the server's true key for good](bugs/a-start-without-the-key-s-flag-retired-the-key.md).
 - [On a new machine, one start without the right key hid the loss of the whole disk](bugs/a-start-without-the-right-key-hid-a-lost-machine.md).
 - [After a move, the old folder still passed for the present](bugs/after-a-move-the-old-folder-passed-for-the-present.md).
@@ -282,6 +283,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A verified join left out a member that every Synapse has](bugs/a-verified-join-left-out-a-member.md).
 - [One question from a banned server held a room for eight seconds](bugs/one-question-held-a-room-for-eight-seconds.md).
 - [Rooms with hidden history were never unloaded](bugs/rooms-with-hidden-history-stayed-loaded.md).
+- [With over 32 residents, a restored server waited for the operator although all were up](bugs/over-32-residents-needed-the-operator.md).
 - [The contact counted as a witness that an event is redacted](bugs/the-contact-witnessed-its-own-redaction.md).
 - [A server was never told that its invite had been taken back](bugs/the-end-of-an-invite-was-never-told.md).
 - [A verified join put redacted content into Synapse](bugs/the-module-put-redacted-content-into-synapse.md).

@@ -496,6 +496,7 @@ def one_resident_cannot_give_a_member_s_client_a_false_state():
     eventually(15, check)
 
 
+@must_hold
 def loss_beside_many_residents_needs_no_operator():
     """A room has 34 residents, which are all up. One is restored from a backup, and must catch up by itself.
     In the control there are 30."""

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use roomstate_event::ServerName;
 use serde::{Deserialize, Serialize};
 
-/// How many residents are listed, and how many that have gone.
-pub const MAX_LISTED: usize = 32;
+/// How many residents are listed. Each costs some fsyncs when it first comes.
+pub const MAX_LISTED: usize = 256;
+/// How many are listed that have gone.
+const MAX_GONE: usize = 32;
 
 /// The other servers that have synced a room with us, and have not gone from it since.
 ///
@@ -48,7 +50,7 @@ impl Residents {
     pub fn remove(&mut self, name: &ServerName) {
         if self.names.remove(name) {
             self.gone.insert(0, name.clone());
-            self.gone.truncate(MAX_LISTED);
+            self.gone.truncate(MAX_GONE);
             self.version += 1;
         }
     }
@@ -65,7 +67,7 @@ impl Residents {
     pub fn merge(&mut self, replica: &Self, own_gone: &[ServerName]) {
         let names = replica.names.iter().filter(|it| !own_gone.contains(it));
         self.names.extend(names.take(2 * MAX_LISTED).cloned());
-        self.gone.extend(replica.gone.iter().take(MAX_LISTED).cloned());
+        self.gone.extend(replica.gone.iter().take(MAX_GONE).cloned());
         self.is_cut |= replica.is_cut;
         self.version = self.version.max(replica.version);
     }

@@ -49,6 +49,9 @@ pub struct Loss {
     /// the server's records.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_records: bool,
+    /// Whether the notes outside the folder went with it, so that its lists of residents are old too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_notes: bool,
     /// The replicas that did not know the lost disk, because they came after it or had a loss too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unknown_to: BTreeSet<ServerName>,
@@ -378,6 +381,7 @@ pub(crate) fn record_in(
         recovered: cause == Cause::SigningKey,
         recovered_alone,
         lacks_records,
+        has_lost_notes: false,
         unknown_to,
         later_replicas,
         is_taken_over: false,
@@ -396,6 +400,13 @@ pub(crate) fn record_recovered_in(
     record_in(records, room_id, cause, detail)?;
     let mut list: Vec<Loss> = read(records, LIST)?;
     list.last_mut().into_iter().for_each(|it| it.recovered = true);
+    write(records, LIST, &list)
+}
+
+/// Says in the outstanding losses that the notes outside the folder are gone too.
+pub(crate) fn mark_notes_lost(records: &mut Database) -> io::Result<()> {
+    let mut list: Vec<Loss> = read(records, LIST)?;
+    list.iter_mut().filter(|it| it.is_outstanding()).for_each(|it| it.has_lost_notes = true);
     write(records, LIST, &list)
 }
 

@@ -7,7 +7,7 @@ use crate::commit_count::{self, CommitCount};
 use crate::files::{self, sync_folder_of, unless_forbidden};
 use crate::format::{self, Format};
 use crate::lock::Lock;
-use crate::losses::{RECORDS_SET_ASIDE, record_in};
+use crate::losses::{RECORDS_SET_ASIDE, mark_notes_lost, record_in};
 use crate::repair::{cause_of, open_undamaged, repair};
 use crate::room_files::{forget_open_deletions, prepare_marks};
 use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
@@ -72,6 +72,9 @@ impl Store {
             folder.room_files("db")?.iter().try_for_each(|file| CommitCount::begin(file))?;
         }
         let count = CommitCount::open_in(&folder, &folder.server_file())?;
+        if is_restored && count.noted() < database.commits() {
+            mark_notes_lost(&mut database)?;
+        }
         if let Some(shortfall) = count.shortfall(database.commits()) {
             record_in(
                 &mut database,

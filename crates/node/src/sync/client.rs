@@ -1,10 +1,10 @@
 //! Our requests to another roomstate server about one room.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{ClientError, Lane, escape};
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_protocol::sync::wire::{Heads, MAX_LISTED_IDS, pack_ids, unpack_ids};
@@ -15,6 +15,8 @@ use crate::room_path;
 use crate::{Priority, RoomHandle, Standing};
 
 const MAX_HEADS_BYTES: usize = 16 << 10;
+/// The same with the known residents.
+const MAX_LONG_HEADS_BYTES: usize = 96 << 10;
 /// Requests for no more than this many events or IDs belong to the live traffic.
 const SMALL: usize = 128;
 /// A list of so many IDs is no larger than that many events.
@@ -51,12 +53,22 @@ impl Remote<'_> {
         self.get_heads(self.path("heads?as_removed=true")).await
     }
 
+    /// The servers that it knows as the room's residents.
+    pub async fn residents(&self) -> Result<BTreeSet<ServerName>, ClientError> {
+        let heads = self.get_heads(self.path("heads?with_residents=true")).await?;
+        Ok(heads.residents.unwrap_or_default().names)
+    }
+
     async fn get_heads(&self, path: String) -> Result<Heads, ClientError> {
+        let is_behind = self.room.summary().standing == Standing::Behind;
+        let is_replica = self.syncing.context().settings.is_replica(self.name);
+        let bytes = if is_behind || is_replica { MAX_LONG_HEADS_BYTES } else { MAX_HEADS_BYTES };
         let request = self.syncing.client.get(self.name, path).timeout(TIMERS.sync.sync_request);
-        let request = request.max_response_bytes(MAX_HEADS_BYTES);
-        let is_awaited = self.room.summary().standing == Standing::Behind
-            && self.syncing.context().settings.is_replica(self.name);
-        if is_awaited { request.send_insisting() } else { request.send() }.await?.json().await
+        let request = request.max_response_bytes(bytes);
+        if is_behind && is_replica { request.send_insisting() } else { request.send() }
+            .await?
+            .json()
+            .await
     }
 
     /// The ID at every `step`th position of a part of its log, but for those that it withholds.

@@ -11,6 +11,7 @@ use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, HostPort, now};
 use roomstate_protocol::hearing::Reply;
 use roomstate_protocol::readiness::Outcome;
+use roomstate_protocol::residents::Residents;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
 use roomstate_protocol::sync::wire::{Heads, Heard, SHARED_CONTACTS};
@@ -390,6 +391,9 @@ impl<'a> Driver<'a> {
             return Ok(Ending::Later);
         }
         let ending = self.take_steps().await?;
+        if ending == Ending::UpToDate && request.is_after_loss && !request.is_replica {
+            self.await_its_residents().await?;
+        }
         let may_be_at_gap = matches!(ending, Ending::Failed(_)) && self.theirs.has_assumed;
         if !(self.request.is_replica && (ending == Ending::UpToDate || may_be_at_gap)) {
             return Ok(ending);
@@ -665,6 +669,28 @@ impl<'a> Driver<'a> {
             has_more = after.is_some();
             self.save(&self.not_kept(ids).await?).await?;
         }
+        Ok(())
+    }
+
+    /// A backup does not know the residents that have come since. If the notes are lost too, those that
+    /// the leader knows are awaited as well, as far as the room shows that they have been in it.
+    async fn await_its_residents(&self) -> Result<(), StepError> {
+        let losses = self.leader.syncing.context().losses.outstanding_in(self.sync.room.room_id());
+        let leader = self.request.name.clone();
+        let is_known =
+            move |room: &mut LiveRoom| Ok(room.known_residents()?.names.contains(&leader));
+        if !losses.iter().any(|it| it.has_lost_notes)
+            || !self.sync.room.run(Priority::Live, is_known).await?
+        {
+            return Ok(());
+        }
+        let mut names = self.leader.residents().await?;
+        let keep_true = move |room: &mut LiveRoom| {
+            names.retain(|name| room.present().has_had_user(name));
+            Ok(Residents { names, ..Residents::default() })
+        };
+        let residents = self.sync.room.run(Priority::Live, keep_true).await?;
+        self.sync.tell(Input::ResidentsOf(self.request.name.clone(), residents));
         Ok(())
     }
 

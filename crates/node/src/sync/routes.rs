@@ -20,7 +20,7 @@ use super::heads::heads_for;
 use super::log::Reader;
 use super::{Syncing, TIMERS, idle_rooms, offer, redactions};
 use crate::errors::{HAS_LOST, MAY_HAVE_LOST, WANTS_OFFER, blocking};
-use crate::rooms::note_residents;
+use crate::rooms::{is_resident, note_residents};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A reader of this many of the newest events is taken to be fetching a backlog, and not the whole
@@ -115,12 +115,15 @@ struct HeadsQuery {
     /// The asker knows that it has been removed, and wants what it may still read.
     #[serde(default)]
     as_removed: bool,
+    /// The asker has lost its list of the known residents, and wants ours.
+    #[serde(default)]
+    with_residents: bool,
 }
 
 async fn serve_heads(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
-    Query(HeadsQuery { newest, as_removed }): Query<HeadsQuery>,
+    Query(HeadsQuery { newest, as_removed, with_residents }): Query<HeadsQuery>,
     request: Signed,
 ) -> Result<Json<Heads>, MatrixError> {
     let room = syncing.held(&room_id, &request.origin).map_err(|error| {
@@ -133,8 +136,8 @@ async fn serve_heads(
             false => error.into(),
         }
     })?;
-    if let Some(heads) =
-        idle_rooms::heads_of(&syncing, &room, &request.origin, newest).filter(|_| !as_removed)
+    if let Some(heads) = idle_rooms::heads_of(&syncing, &room, &request.origin, newest)
+        .filter(|_| !as_removed && !with_residents)
     {
         return Ok(Json(heads));
     }
@@ -159,7 +162,12 @@ async fn serve_heads(
         }
         let newest = newest.filter(|_| reader.removed_by.is_none());
         let has_news = newest.map(|id| reader.room.position(&id).is_none());
-        Ok((heads_for(&syncing, reader, contacts)?, has_news))
+        let residents = match with_residents && is_resident(reader.room, reader.name)? {
+            true => Some(reader.room.known_residents()?.clone()),
+            false => None,
+        };
+        let heads = heads_for(&syncing, reader, contacts)?;
+        Ok((Heads { residents: residents.or(heads.residents), ..heads }, has_news))
     };
     // Comparing is no use of the room, or two residents would keep each other from unloading it.
     let (heads, has_news) = match read(&room.unheld(), &request, Priority::Live, describe).await {

@@ -78,7 +78,8 @@ pub enum Input {
     CatchUp(Need),
     /// What is known of the room's losses has changed. `None` once none is listed.
     Lost(Option<Lost>),
-    /// A replica that may have lost some of the room knows these as its residents.
+    /// A replica that may have lost some of the room knows these as its residents. Or a resident does,
+    /// and our own list may be old.
     ResidentsOf(ServerName, Residents),
     /// The room has caught up.
     CaughtUp,

@@ -49,7 +49,7 @@ pub struct RoomSync {
     guesses: Vec<ServerName>,
     has_more_servers: bool,
     lost: Option<Lost>,
-    residents_of_replicas: BTreeMap<ServerName, Residents>,
+    residents_of_others: BTreeMap<ServerName, Residents>,
     /// Those two lists together.
     residents: Residents,
     witness_threshold: usize,
@@ -84,7 +84,7 @@ impl RoomSync {
             guesses: Vec::new(),
             has_more_servers: true,
             lost: None,
-            residents_of_replicas: BTreeMap::new(),
+            residents_of_others: BTreeMap::new(),
             residents: Residents::default(),
             witness_threshold: 0,
             is_in_background: false,
@@ -117,7 +117,7 @@ impl RoomSync {
             Input::CatchUp(need) => self.start_over(need),
             Input::Lost(lost) => self.note_lost(lost),
             Input::ResidentsOf(replica, residents) => {
-                self.residents_of_replicas.insert(replica, residents);
+                self.residents_of_others.insert(replica, residents);
                 self.gather_residents();
             }
             Input::CaughtUp => self.need = None,
@@ -286,7 +286,7 @@ impl RoomSync {
     fn note_lost(&mut self, lost: Option<Lost>) {
         let depended_on_remotes = self.depends_on_remotes();
         if lost.is_none() {
-            self.residents_of_replicas.clear();
+            self.residents_of_others.clear();
         }
         self.lost = lost;
         self.gather_residents();
@@ -300,7 +300,7 @@ impl RoomSync {
     fn gather_residents(&mut self) {
         let own = self.lost.as_ref().map(|it| it.residents.clone()).unwrap_or_default();
         let mut all = own.clone();
-        self.residents_of_replicas.values().for_each(|it| all.merge(it, &own.gone));
+        self.residents_of_others.values().for_each(|it| all.merge(it, &own.gone));
         all.names.remove(&self.own_name);
         self.contacts.0.values_mut().for_each(|it| it.is_known_resident = false);
         for name in &all.names {
@@ -339,7 +339,8 @@ impl RoomSync {
         let former = self.contacts.record(self.now, report, self.timers, &mut self.random);
         self.actions.extend(former.map(Action::HangUp));
         if report.outcome == (Outcome::UpToDate { is_whole: true })
-            && self.residents_of_replicas.remove(&report.name).is_some()
+            && self.contacts.0.get(&report.name).is_some_and(|it| it.is_replica)
+            && self.residents_of_others.remove(&report.name).is_some()
         {
             self.gather_residents();
         }

@@ -1,0 +1,15 @@
+# With over 32 residents, a restored server waited for the operator although all were up
+
+**How it showed.** A room with 34 residents never caught up after a restore.
+
+**Found by.** A model that listed what the documents admit.
+
+**Cause.** The list of known residents had 32 places, and one that is cut ends no loss.
+
+**Fix.** It has 256. That moves the limit, and does not remove it.
+
+**What else was weighed.** A list without a bound would cost that for each of thousands of newcomers in a storm, and one of so many is always gone.
+
+**Test.** The scenario `loss-beside-many-residents-needs-no-operator`.
+
+**Cost.** Each of those holds its room up for some fsyncs when it first comes.
