@@ -265,6 +265,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a deletion and a new join, a banned server ended a restored server's wait](bugs/a-deletion-let-an-old-list-of-residents-win.md).
 - [After one failed write in `age_notes`, an old folder passed for the present](bugs/a-failed-note-hid-an-old-folder.md).
 - [A failed fsync of a new room's file went unnoticed, and its events no longer survived a power cut](bugs/a-failed-sync-left-a-room-without-its-write-ahead-log.md).
+- [A loss that was accepted without the `[client]` settings left the old registration token valid](bugs/a-loss-accepted-without-clients-left-registration-open.md).
 - [One 404 from a reverse proxy ended a refill without any of the copied rows](bugs/a-proxy-s-404-ended-a-refill.md).
 - [After a forgotten join, a replica never took that room again, and the other's sends got 429](bugs/a-replica-never-took-a-forgotten-room-again.md).
 - [A replica that was out answered from its old state before it had caught up](bugs/a-replica-that-was-out-answered-from-its-old-state.md).

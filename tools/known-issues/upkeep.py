@@ -389,6 +389,7 @@ def appointment_reaches_a_resident_that_was_down():
     require(join.reached("verified"), f"the appointed notary is up, but the join gets {join}")
 
 
+@must_hold
 def loss_accepted_without_clients_closes_registration():
     """The operator keeps the `[client]` settings out while restoring, accepts the loss, and then starts as usual. The old registration
     token must not get a lost name. In the control those settings are there throughout."""

@@ -13,6 +13,7 @@ mod limits;
 mod lost_names;
 mod names;
 mod places;
+mod registration_tokens;
 mod routes;
 mod table;
 mod transactions;
@@ -45,7 +46,13 @@ impl ClientApi {
     pub fn load(parts: Parts) -> Result<Self, JobError> {
         let api = Arc::new(Api::load(parts)?);
         api.context.stop.spawn(names::keep_sending(api.clone()));
-        Ok(Self(api))
+        let clients = Self(api.clone());
+        if let Some(hash) = clients.token_hash() {
+            clients.0.context.stop.spawn(async move {
+                drop(registration_tokens::note_used(&api.retired_tokens, hash).await)
+            });
+        }
+        Ok(clients)
     }
 
     /// Notes that a room which is being joined has yet to get its user's display name.
@@ -93,10 +100,12 @@ impl ClientApi {
     /// revoked later, so every device is logged out. Other servers' rooms still know the lost names, and whoever
     /// registered one would get those rooms. So the registration token is of no more use.
     pub async fn accept_loss(&self) -> Result<(), JobError> {
-        let token =
-            self.0.context.settings.client.registration_token.as_deref().map(accounts::hash);
-        self.0.retired_tokens.write(|_| Ok(Vec::from_iter(token.map(|it| (it, Some(())))))).await?;
+        registration_tokens::retire_all(&self.0.retired_tokens, self.token_hash()).await?;
         self.0.accounts.end_all_sessions().await
+    }
+
+    fn token_hash(&self) -> Option<String> {
+        self.0.context.settings.client.registration_token.as_deref().map(accounts::hash)
     }
 }
 

@@ -139,9 +139,9 @@ fn token_hash(api: &Api) -> Result<String, MatrixError> {
     let closed = || MatrixError::forbidden("this server's operator has not opened registration");
     let token = hash(api.context.settings.client.registration_token.as_ref().ok_or_else(closed)?);
     api.host.require_records()?;
-    match api.retired_tokens.get(&token) {
-        None => Ok(token),
-        Some(()) => Err(MatrixError::forbidden(
+    match crate::registration_tokens::is_retired(&api.retired_tokens, &token) {
+        false => Ok(token),
+        true => Err(MatrixError::forbidden(
             "this server may have lost accounts, so its operator has to set a new registration token",
         )),
     }
