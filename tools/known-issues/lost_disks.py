@@ -279,6 +279,7 @@ def long_absent_replica_brings_no_deletion_back():
     require(not found, f"the acknowledged message gets {found}")
 
 
+@must_hold
 def forgotten_join_stays_forgotten():
     """The operator forgets a join while the only replica is down. If that is confirmed, it must outlast the disk.
     In the control the replica is up."""

@@ -16,6 +16,7 @@ use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_node::errors;
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, Stage};
+use roomstate_store::copied;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -171,7 +172,13 @@ pub(super) async fn forget_join(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<serde_json::Value>, MatrixError> {
-    server.joins.forget(&room_id).await?;
+    let forgotten = server.joins.forget(&room_id).await;
+    // An earlier request may have been refused for want of a copy.
+    let was_stored = move |it: &mut _| copied::is_deleted(it, copied::JOINS, room_id.as_bytes());
+    if server.records().run(was_stored).await? {
+        super::copy_decision(&server, None).await?;
+    }
+    forgotten?;
     Ok(Json(serde_json::json!({})))
 }
 
