@@ -183,6 +183,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 
 - [A new key under an old ID cut a server off](bugs/a-new-key-under-an-old-id-cut-a-server-off.md).
 - [A client could not get rid of another server's invite](bugs/a-client-could-not-get-rid-of-an-invite.md).
+- [After damage to `server.db` and `accept-loss`, joined users had no rooms for good](bugs/a-damaged-index-took-a-user-s-rooms.md).
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
 - [A new account inherited the rooms of a lost one](bugs/a-new-account-inherited-a-lost-one-s-rooms.md).
 - [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).

@@ -124,6 +124,7 @@ def lose_index_row(server, user):
     server.require_ready() if CONTROL else accept_loss(server)
 
 
+@must_hold
 def damaged_index_takes_no_room_from_a_user():
     """One bit of `server.db` flips, in rows that can be made again from the rooms. The operator accepts the loss.
     In the control the server is only restarted."""
@@ -137,6 +138,7 @@ def damaged_index_takes_no_room_from_a_user():
     require(rooms == [room] and said.status == 200, f"the room's state has ada as joined. Her `joined_rooms` are {rooms}, and a message gets {said}")
 
 
+@must_hold
 def damaged_index_gives_no_name_away():
     """The same for a user of the local API, whose name somebody then tries to register."""
     with set_up():

@@ -12,7 +12,6 @@ use roomstate_node::member::{Member, Snapshot};
 use roomstate_node::rooms::Claim;
 use roomstate_node::rooms::{Rooms, idle};
 use roomstate_node::{JobError, RoomHandle, Summary};
-use roomstate_store::Loss;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::sleep;
 
@@ -91,10 +90,8 @@ impl Following {
         sources: Sources,
     ) -> Result<Self, JobError> {
         let context = rooms.context();
-        let losses = context.losses.all();
-        let is_damaged = losses.iter().any(Loss::has_salvaged_records);
         let following = Self {
-            index: Index::open(context.records.clone(), is_damaged).await?,
+            index: Index::open(context.records.clone()).await?,
             rooms: rooms.clone(),
             host,
             sources,

@@ -100,13 +100,14 @@ struct Memory {
 }
 
 impl Index {
-    /// Reads the index. If the records `are_damaged`, it begins anew.
-    pub async fn open(records: Records, are_damaged: bool) -> Result<Self, JobError> {
-        let open = move |records: &mut _| {
-            are_damaged.then(|| tables::clear(records)).transpose()?;
-            tables::open(records)
-        };
-        let tables::Stored { clock, runs, marks, entries } = records.run(open).await?;
+    /// Empties the stored index, so that every room is read again. It blocks.
+    pub fn clear(records: &Records) -> Result<(), JobError> {
+        records.transact(tables::clear)
+    }
+
+    /// Reads the stored index.
+    pub async fn open(records: Records) -> Result<Self, JobError> {
+        let tables::Stored { clock, runs, marks, entries } = records.run(tables::open).await?;
         let mut memory = Memory { earlier_runs: runs, ..Memory::default() };
         memory.apply(Step {
             serial: clock.serial,

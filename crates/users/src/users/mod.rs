@@ -38,6 +38,11 @@ pub struct Users {
 impl Users {
     /// It reads nothing yet.
     pub fn new(rooms: Rooms, host: Arc<dyn Host>) -> Self {
+        let context = rooms.context();
+        // The loss may be accepted before the index is first opened. A failure stops the server.
+        if context.losses.all().iter().any(|it| it.has_salvaged_records()) {
+            let _ = crate::index::Index::clear(&context.records);
+        }
         Self {
             sources: Sources::new(host.clone()),
             turns: Arc::default(),
