@@ -148,6 +148,7 @@ def other_key_under_its_id_drops_no_parked_event():
     require(within(15, lambda: server.state(room.id, join).status == 200), f"an acknowledged and well signed event gets {server.event(room.id, join)}")
 
 
+@must_hold
 def failed_start_hides_no_lost_machine():
     """On a new machine, the first start fails because the key's copy cannot be read. The operator mends that, and starts again.
     The empty folder must be a loss. In the control the first copy is good."""
@@ -160,6 +161,7 @@ def failed_start_hides_no_lost_machine():
     lost.require_loss_with_the_right_key()
 
 
+@must_hold
 def start_before_the_key_is_back_hides_no_lost_machine():
     """On a new machine, the server is started before its key is in place, and makes one. The operator stops it, and puts the true key
     back. The empty folder must be a loss. In the control the key is there at the first start."""
@@ -169,6 +171,7 @@ def start_before_the_key_is_back_hides_no_lost_machine():
     lost.require_loss_with_the_right_key()
 
 
+@must_hold
 def another_key_s_mark_hides_no_lost_machine():
     """A new machine is installed as the guide says, with `roomstate key`. The backup of /etc/roomstate is then copied over that.
     The empty folder must be a loss. In the control `roomstate key` is not run."""
@@ -179,6 +182,7 @@ def another_key_s_mark_hides_no_lost_machine():
     lost.require_loss_with_the_right_key()
 
 
+@must_hold
 def start_without_the_key_s_flag_retires_no_key():
     """A replica is started once by hand, without the unit's `--signing-key`. At its next ordinary start it must get ready and send.
     In the control that flag is there both times."""
@@ -230,6 +234,7 @@ def own_retired_key_pushes_no_event():
     require_drop(other if CONTROL else server, room, relay, holder, event)
 
 
+@must_hold
 def banned_server_ends_no_loss_after_a_move():
     """After its backup, A moves its rooms as events, Y joins, and X's user is banned. A is restored, with its `age_notes` intact, while
     Y is down. X has not heard of its ban, and must not end the wait. In the control there is no move."""
@@ -256,6 +261,7 @@ def banned_server_ends_no_loss_after_a_move():
         require(server.membership(room, banned.user) == "ban", f"the wait has ended, the banned user is joined, and the ban gets {server.event(room, ban)}")
 
 
+@must_hold
 def folder_from_before_a_move_is_old():
     """The server is moved to `new-data`, and acknowledges a ban there. It is then started on its old folder again, as by a unit that
     was not changed. That must be a loss. In the control the old folder is put at the new path."""
@@ -386,6 +392,7 @@ def restore_pins_no_fetched_key():
     require(is_heard, f"its requests get {origin.make_join(server, room)}")
 
 
+@must_hold
 def more_copies_than_replicas_stop_the_start():
     """Three replicas have `copies = 3`. They must exit with 2, or be able to acknowledge. In the control it is 2."""
     servers = replicas("ABC", flags=[f"--set=copies={2 if CONTROL else 3}"])
@@ -440,6 +447,7 @@ def member_scrolls_back_behind_nginx():
     require(False, "the pages have no end")
 
 
+@must_hold
 def new_machine_awaits_a_resident_that_is_newer_than_its_backup():
     """C joins after A's backup, and B meets it. B is down while A acknowledges a ban, which C gets. A is restored on a new machine
     while C is down, and must not answer from what B has. In the control A's `age_notes` survive."""

@@ -539,7 +539,31 @@ def repeated_deletion_outranks_a_lost_undeletion():
     require(a.state(room).status == 404, f"the room that was confirmed as deleted gets {a.state(room).status}")
 
 
-run([refill_keeps_messages_between_gaps, joined_room_comes_back_after_a_lost_disk,
+@must_hold
+def refills_in_turn_keep_every_kind_of_event():
+    """A has a skipped event, an outlier, an assumed and a rejected event, by an assumption of its own, and one that waits. The three
+    machines are replaced in turn, A's twice. All must keep those events. In the control they are only restarted."""
+    group = a, b, c = replicas("ABC")
+    with set_up():
+        start_all(group)
+        room, remote = (gaps := Gaps(a)).room, gaps.remote
+        join, events = gaps.last, [gaps.post_after_gap()]
+        events += a.post([canonical(remote.event(room, "m.room.member", {"membership": "join", "displayname": "new"}, events,
+                                                 remote.join_auth, state_key=remote.user, depth=41))])
+        gaps.state = [*set(gaps.state) - {join}, events[-1]]
+        gaps.assume(after := gaps.post_after_gap())
+        events += [after, *a.post([canonical(remote.event(room, "m.room.name", {}, [after], gaps.auth, state_key="", depth=61))])]
+        events.append(gaps.post_after_gap())
+    for server in a, b, c, a:
+        server.kill() if CONTROL else server.lose()
+        server.launch()
+        server.require_ready(60)
+    found = {str(server): [server.event(room, it).status for it in events] for server in group}
+    require(all(it == [200] * 5 for it in found.values()), f"all are ready, and the acknowledged events get {found}")
+    require(b'"assumed"' in a.state(room, after).body, f"the assumption is not in force again: {a.state(room, after)}")
+
+
+run([refills_in_turn_keep_every_kind_of_event, refill_keeps_messages_between_gaps, joined_room_comes_back_after_a_lost_disk,
      refill_keeps_a_parked_event_of_version_10, refill_destroys_nothing_on_an_assumption, replica_restarts_beside_an_assumption,
      intact_replica_refills_a_restored_one, replica_that_deleted_a_room_does_not_vouch_for_it, failed_sync_of_a_new_room_loses_nothing,
      unreadable_sector_is_a_known_loss, assumption_comes_back_with_its_events, posted_room_outlasts_a_disk_while_its_key_is_missing,

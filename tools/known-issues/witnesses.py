@@ -128,6 +128,7 @@ def start_once_without_the_disk(server, meanwhile):
     server.launch()
 
 
+@must_hold
 def replica_recovers_from_a_start_without_its_disk():
     """A replica starts once while its volume is not mounted, and another makes a room meanwhile. With its intact disk it must
     become ready again. In the control the signing keys lie outside the data folders."""
@@ -307,6 +308,7 @@ def repeated_join_is_not_acknowledged_without_a_copy():
         require(owner.membership(room, user_of(server, "second")) == "join", "the retry gets 200, and the join goes with one disk")
 
 
+@must_hold
 def replicas_outlast_one_lost_disk_after_the_other():
     """Each of three replicas loses its data folder in turn, and has caught up before the next does. All must still be able to
     send. In the control the signing keys lie outside the data folders."""

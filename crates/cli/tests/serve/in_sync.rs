@@ -108,3 +108,25 @@ fn no_copy_counts_on_a_replica_that_a_silent_one_still_takes_for_out() {
     }
     acknowledged(&nodes[0], &room_id);
 }
+
+#[test]
+fn a_replica_that_may_be_out_waits_for_either_of_the_others_or_the_operator() {
+    let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
+    let nodes = start(nodes.map(|it| it.with("--set", "limits.replica_silence_ms=8000")));
+    let room_id = create(&nodes[0], "public");
+    for is_given_up in [false, true] {
+        eventually(|| status(&nodes[0], "out_of_sync").is_null());
+        nodes[1..].iter().for_each(|it| it.signal("STOP"));
+        eventually(|| {
+            [nodes[0].get("/ready").status, present(&nodes[0], &room_id).status] == [503; 2]
+        });
+        say(&nodes[0], &room_id).assert_error(429, "M_LIMIT_EXCEEDED");
+        match is_given_up {
+            true => assert_eq!(accept_loss(&nodes[0])["given_up"].as_array().unwrap().len(), 2),
+            false => nodes[1].signal("CONT"),
+        }
+        eventually(|| present(&nodes[0], &room_id).status == 200);
+        nodes[1..].iter().for_each(|it| it.signal("CONT"));
+        nodes.iter().for_each(Node::wait_until_ready);
+    }
+}
