@@ -4,12 +4,12 @@
 
 **Found by.** A model that tested the operator's tools.
 
-**Cause.** Four were counted for each room.
+**Cause.** Closing any descriptor of a file drops SQLite's locks on it. So the one that read the file stayed open, and SQLite kept that of the check too. Four are counted for each room.
 
-**Fix.** Six are counted. Counting five failed, since SQLite also keeps the descriptor of the connection that checks the copy.
+**Fix.** Once a room is copied and checked, its database is closed with all its descriptors, and opened again.
 
-**What else was weighed.** Closing the file after the copy would drop SQLite's locks on it.
+**What else was weighed.** Counting five failed, since there were six. Counting six failed the scenario too, and let a third fewer rooms be loaded.
 
-**Test.** The scenario `backup-leaves-the-descriptors-free`.
+**Test.** The scenario `backup-leaves-the-descriptors-free`, and `database::tests::a_thawed_file_goes_on_with_durable_commits`.
 
-**Cost.** A third fewer rooms can be loaded at once under the same limit. The unit's limit is doubled.
+**Cost.** A checkpoint and an fsync for each room of a backup. A room at which a backup is cut off keeps its two until the next.

@@ -389,6 +389,23 @@ impl Database {
         self.freezer.freeze(self.counts)
     }
 
+    /// Gives back the descriptors that copying and checking a frozen file have taken. Closing one drops
+    /// SQLite's locks, so this opens the file anew. It does nothing while the file is frozen.
+    pub fn thaw(&mut self) -> io::Result<()> {
+        if !self.scrub()? {
+            return Ok(());
+        }
+        let path = self.freezer.path.clone();
+        let reopen = |this: &mut Self| {
+            this.connection = Connection::open_in_memory().map_err(to_io)?;
+            (this.freezer, this.journal_pages) = (Freezer::new(&path), None);
+            this.syncing.forget_journal();
+            this.connection = Self::connect(&path)?.connection;
+            if this.deferred.take().is_some() { this.defer_syncs() } else { Ok(()) }
+        };
+        reopen(self).map_err(|error| self.fail(error))
+    }
+
     /// Some bytes of a frozen file. `None` if it has been opened anew since.
     pub fn read_frozen(
         &mut self,
@@ -753,6 +770,28 @@ fn copy_of(error: &io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_thawed_file_goes_on_with_durable_commits() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, copy] = ["room.db", "copy.db"].map(|it| folder.path().join(it));
+        let mut database = Database::open(&path).unwrap();
+        database.defer_syncs().and_then(|()| database.put("table", b"before", b"")).unwrap();
+        let _under_way = database.write_commit().unwrap();
+        database.freeze().map(drop).and_then(|()| database.thaw()).unwrap();
+        database.put("table", b"after", b"").and_then(|()| database.commit()).unwrap();
+        assert_eq!(Database::open(&path).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
+
+        for extension in ["db", "db-wal"] {
+            std::fs::copy(path.with_extension(extension), copy.with_extension(extension)).unwrap();
+        }
+        let mut keys = Vec::new();
+        Database::open_checked(&copy)
+            .unwrap()
+            .each("table", |key, _| keys.push(key.to_vec()))
+            .unwrap();
+        assert_eq!(keys, [&b"after"[..], b"before"]);
+    }
 
     #[test]
     fn checking_a_file_opens_no_second_database() {

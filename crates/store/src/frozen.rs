@@ -21,7 +21,7 @@ pub struct Frozen {
 pub(crate) struct Freezer {
     pub path: PathBuf,
     /// Closing any descriptor of a file gives up all the process's locks on it, SQLite's too. So
-    /// once open, this stays open.
+    /// once open, this stays open as long as the connection.
     file: Option<File>,
     frozen: Weak<Frozen>,
 }

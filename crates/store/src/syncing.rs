@@ -77,6 +77,11 @@ impl Syncing {
         Ok(journal)
     }
 
+    /// Says that the write-ahead log has been removed, and that the next is another file.
+    pub fn forget_journal(&mut self) {
+        self.journal = Weak::new();
+    }
+
     pub fn up_to(&self, commits: u64, journal: Option<Arc<File>>) -> Unsynced {
         Unsynced { progress: self.progress.clone(), journal, commits }
     }

@@ -108,7 +108,13 @@ async fn copy_room(
         Some(room) if !room.is_removed() => {
             let owner = Owner::Room(room);
             let frozen = owner.run(Database::freeze).await?;
-            Ok(owner.copy(frozen, folder.within(&file), partial))
+            let pieces = owner.clone().copy(frozen, folder.within(&file), partial);
+            // The copy is whole, even if the room has gone since.
+            let thaw = async move {
+                let _ = owner.run(Database::thaw).await;
+                Ok(Vec::new())
+            };
+            Ok(pieces.chain(stream::once(thaw)).boxed())
         }
         _ if is_deleted(server.clone(), room_id.clone()).await? => {
             Err(errors::unavailable("a room was deleted meanwhile"))

@@ -15,11 +15,10 @@ use super::{RoomHandle, Shared};
 use crate::JobError;
 use crate::rooms::Context;
 
-/// A room's file, its write-ahead log, its count of commits, the note of that count, and the file twice more
-/// once a backup has read and checked it. Closing those would drop SQLite's locks.
-const DESCRIPTORS_PER_ROOM: usize = 6;
+/// A room's file, its write-ahead log, its count of commits, and the note of that count.
+const DESCRIPTORS_PER_ROOM: usize = 4;
 /// Opening a room takes some more for a moment, and a repair does too.
-const DESCRIPTORS_TO_OPEN: usize = 2 * DESCRIPTORS_PER_ROOM;
+const DESCRIPTORS_TO_OPEN: usize = 3 * DESCRIPTORS_PER_ROOM;
 
 /// Is sent each room that opens, with the token that ends its tasks.
 type Listener = mpsc::UnboundedSender<(RoomHandle, CancellationToken)>;
