@@ -12,7 +12,7 @@ use std::time::Duration;
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, now};
 use roomstate_node::join::Stage;
-use roomstate_node::rooms::{Claim, Sign, idle, is_stuck, note_sign};
+use roomstate_node::rooms::{Claim, Sign, idle, is_stuck, leave_behind, note_sign};
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::hearing::Reply;
@@ -275,7 +275,10 @@ impl Round<'_> {
         let (parked, source) = (matrix.intake.parked.of_room(room.room_id()), holder.clone());
         sleep(grace).await;
         matrix.intake.parked.skip(&parked);
-        room.run(Priority::Bulk, move |room| room.skip_waiting(waiting, &source)).await?;
+        let skip = move |room: &mut LiveRoom| {
+            leave_behind(room, waiting.clone()).and_then(|()| room.skip_waiting(waiting, &source))
+        };
+        room.run(Priority::Bulk, skip).await?;
         Ok(true)
     }
 }

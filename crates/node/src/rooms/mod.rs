@@ -26,6 +26,7 @@ mod own_place;
 mod preload;
 mod present;
 mod published;
+mod redaction_limits;
 mod redactions;
 mod resuming;
 mod scrubbing;
@@ -95,6 +96,7 @@ pub use self::template_jobs::run_unless_stuck;
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 
+pub use self::redactions::leave_behind;
 pub(crate) use self::redactions::{
     limiting_removals, precede_first_loss, reach_now, reaches_under,
 };

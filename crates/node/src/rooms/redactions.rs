@@ -15,13 +15,12 @@ use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, Stat
 use roomstate_store::{Database, transactions};
 
 use super::levels::{Indexed, Levels, cited_reach};
+use super::redaction_limits::earlier_limit;
 use super::{LiveRoom, member_erasures};
 use crate::JobError;
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
-/// By redaction, how far it had reached before a withdrawal.
-const LIMITS_TABLE: &str = "limits of redactions";
 /// How many redactions one pass through the log orders.
 const ORDERED_AT_ONCE: usize = u64::BITS as usize;
 
@@ -128,24 +127,6 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     Ok(())
 }
 
-/// Notes the ignored redactions by their IDs, before a withdrawal has them judged again. The ban that had
-/// limited one may then resolve after it, or never.
-pub(super) fn keep_limits(room: &mut Room<Database>) -> Result<(), JobError> {
-    for position in room.ignored_redactions(&mut 0) {
-        if let (Some(reach), Some(_)) = (room.reach_at(position)?, room.target_at(position)?) {
-            let id = room.id_at(position);
-            room.log_mut().put(LIMITS_TABLE, id.as_bytes(), &[reach as u8])?;
-        }
-    }
-    Ok(())
-}
-
-fn earlier_limit(room: &mut LiveRoom, redaction: &EventId) -> Result<Reach, JobError> {
-    let row = room.log_mut().get(LIMITS_TABLE, redaction.as_bytes())?.unwrap_or_default();
-    let limit = [Reach::Nobody, Reach::OwnServer].into_iter().find(|it| row == [*it as u8]);
-    Ok(limit.unwrap_or(Reach::Anybody))
-}
-
 /// Keeps the transaction's hash of a redaction's target, if an earlier version has put that where it
 /// will be erased. A member that has lost its disk asks its witnesses for it.
 fn keep_old_transaction(room: &mut LiveRoom, redaction: &Pdu) -> Result<(), JobError> {
@@ -181,9 +162,13 @@ pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach
     Ok(present_reach(room, &redaction)?.min(cited_reach(room, position, redaction.sender())?))
 }
 
-/// Hides the targets of redactions that an assumption leaves behind, if their senders could redact them now.
-pub(super) fn obey_skipped(room: &mut LiveRoom, ids: &[EventId]) -> Result<(), JobError> {
-    for id in ids {
+/// Like [`Room::skip`], but the redactions among them hide their targets, if their senders could redact
+/// those now.
+pub fn leave_behind(room: &mut LiveRoom, mut ids: Vec<EventId>) -> Result<(), JobError> {
+    ids.retain(|id| !room.skipped().contains(id));
+    room.skip(ids.iter().copied());
+    ids.retain(|id| room.skipped().contains(id));
+    for id in &ids {
         let event = room.held(id)?;
         let target = event.redacts().map(|id| room.event(&id)).transpose()?.flatten();
         let Some(target) = target.filter(|it| !room.is_within_reach(&it.id(), it.origin())) else {

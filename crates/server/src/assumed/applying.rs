@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use roomstate_event::EventId;
 use roomstate_matrix::prepare_for_withdrawal;
-use roomstate_node::rooms::idle;
+use roomstate_node::rooms::{idle, leave_behind};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Subject, Unchecked};
 use tokio::time::{Instant, sleep};
@@ -105,7 +105,7 @@ fn apply(Kept(kept): &Kept, room: &mut LiveRoom) -> Result<Option<Vec<Listed>>, 
             let in_force = listed.iter().filter(|it| it.standing == Standing::InForce);
             let behind =
                 room.waiting_ancestors(&Vec::from_iter(in_force.map(|it| it.subject.event())))?;
-            room.leave_behind(behind)?;
+            leave_behind(room, behind)?;
             let named =
                 room.assumptions().iter().filter(|it| matches!(it.1.source, Source::Named(_)));
             let in_force =

@@ -7,7 +7,7 @@ use roomstate_room::{Position, Room, RoomError};
 use roomstate_store::Database;
 
 use super::{fetched_joins, queue};
-use crate::rooms::redactions::{keep_limits, obey_skipped};
+use crate::rooms::redaction_limits::keep_limits;
 use crate::{JobError, LiveRoom};
 
 /// It has one row from the request for a withdrawal until that has been done. That names the event from
@@ -36,19 +36,11 @@ impl LiveRoom {
     /// Goes on without these waiting events, because the room has all forward extremities of `source`.
     /// That server gets its allowance back for those that it was told are saved.
     pub fn skip_waiting(&mut self, ids: Vec<EventId>, source: &ServerName) -> Result<(), JobError> {
-        self.leave_behind(ids)?;
+        self.room.skip(ids);
         self.door.ledger.remove_where(&mut self.room, |room, id, entry| {
             entry.is_acknowledged && entry.sender.name == *source && room.skipped().contains(id)
         })?;
         self.forget_gaps()
-    }
-
-    /// Like [`Room::skip`], but the redactions among them hide their targets.
-    pub fn leave_behind(&mut self, mut ids: Vec<EventId>) -> Result<(), JobError> {
-        ids.retain(|id| !self.skipped().contains(id));
-        self.room.skip(ids.iter().copied());
-        ids.retain(|id| self.skipped().contains(id));
-        obey_skipped(self, &ids)
     }
 
     /// Takes the assumption at an event, and all later ones, out of the history. Positions change then,
