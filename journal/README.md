@@ -382,6 +382,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An acknowledged event was dropped as rejected, although an acknowledged child waited for it](bugs/a-cited-event-was-dropped.md).
 - [A moderator and members that claimed a backlog kept a ban out of new events for two minutes](bugs/a-claimed-backlog-keeps-bans-unmerged.md).
 - [In a quiet large room, a claimed backlog kept a far ban from members for a minute or more](bugs/a-claimed-backlog-kept-a-ban-from-members.md).
+- [A client with lazy members never learnt of bans while it was away, or out of the room](bugs/a-client-that-was-away-missed-bans.md).
 - [With the module, a contact could blank our own join, and the join was called verified](bugs/a-contact-blanked-our-own-join.md).
 - [A contact chose the room version, and the newcomer called a false state recomputed](bugs/a-contact-chose-the-room-version.md).
 - [A contact that was in no room took gigabytes of a joining server's memory](bugs/a-contact-filled-a-joining-server-s-memory.md).
@@ -585,13 +586,21 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A resident kept a redacted message that its damaged membership had left over](bugs/a-lost-membership-kept-a-redacted-message.md).
 - [A member told joined users that they were in no room](bugs/a-member-denied-users-that-its-timeline-lacked.md).
 - [A member that was cut off invented an invite from the user to itself](bugs/a-member-invented-an-invite.md).
+- [On a member, a client got 503 for ever for an event that nobody has](bugs/a-member-never-denied-an-unknown-event.md).
 - [On a member, a client read the old state after its own acknowledged change](bugs/a-member-read-the-state-before-its-own-change.md).
+- [On a member, the pages between two syncs left messages out](bugs/a-member-s-pages-did-not-fill-a-limited-sync.md).
+- [A message that a losing ban had hidden never came in `/sync`](bugs/a-message-behind-a-lost-ban-never-came.md).
+- [Messages were hidden for good after a 403 of the policy server, or by one that was set later](bugs/a-policy-server-hid-what-it-had-not-refused.md).
+- [The redaction of an invite or an ACL got 200, and no client ever saw it](bugs/a-redacted-invite-reached-no-client.md).
+- [A redaction that the policy server had refused reached every client, with its text](bugs/a-refused-redaction-s-reason-reached-clients.md).
+- [A user who was removed in or after a member's gap read nothing, or too much](bugs/a-removal-near-a-gap-spoilt-a-former-member-s-reads.md).
 - [A resident's ban or demotion of a moderator undid that moderator's bans in a crowd](bugs/a-resident-s-ban-in-a-crowd-undid-bans.md).
 - [A resident was asked only for events that it lacked too, so scattered events resolved at three a second](bugs/a-resident-was-asked-only-for-what-it-lacked.md).
 - [A resident that does not hold a ban yet takes the banned server's backdated join, and passes it on](bugs/a-resident-without-the-ban-lets-a-server-back-in.md).
 - [A resident's damaged `server.db` kept redacted words](bugs/a-residents-damaged-records-kept-redacted-words.md).
 - [A join whose history had been late stayed withdrawn for good after a restart](bugs/a-restart-ended-a-late-fetch-for-good.md).
 - [After a restart, a server's events lacked a ban that it had held for more than 30 seconds](bugs/a-restart-gave-a-far-ban-more-time.md).
+- [After a restart, a client's own message came without its transaction ID](bugs/a-restart-lost-clients-transaction-ids.md).
 - [A restart in the middle of a change of key retired the new key](bugs/a-restart-retired-the-next-key.md).
 - [A restart could shuffle a member's outbox, and it never sent again](bugs/a-restart-shuffled-the-outbox.md).
 - [A member's scrollback token in a wide fork got 400 after a restart](bugs/a-restart-spoilt-a-token-in-a-wide-fork.md).
@@ -628,6 +637,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A room that was read from disk again said that it had caught up, although its join was denied](bugs/a-room-that-was-read-again-forgot-its-doubts.md).
 - [A room that was put back together with its count passed for current](bugs/a-room-was-put-back-with-its-count.md).
 - [A banned user read what was said after its ban, once a second ban arrived](bugs/a-second-ban-let-the-banned-user-read-on.md).
+- [A second ban showed the messages that had evaded the first](bugs/a-second-ban-showed-what-evaded-the-first.md).
 - [A lost join under a second name wins after the ban, and that name reads on](bugs/a-second-name-s-lost-join-comes-back.md).
 - [One member's second of sending left residents many minutes of merges to work out](bugs/a-second-of-sending-left-hours-of-merges.md).
 - [A server name could have any number of zeros before its port](bugs/a-server-name-could-be-endless.md).
@@ -644,6 +654,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member that did not answer held up an honest Matrix server's gap](bugs/a-silent-member-holds-up-other-gaps.md).
 - [A flood with many bans keeps those out of a large room's new events for two minutes](bugs/a-slow-backlog-keeps-bans-unmerged.md).
 - [A slow machine did not build on the one merge of an honest heal](bugs/a-slow-machine-held-back-the-merge-of-a-heal.md).
+- [A leave, kick or mute hid messages that the same server had acknowledged before it was made](bugs/a-slow-removal-hid-acknowledged-messages.md).
 - [With the module, a contact could smuggle in a redaction that blanked a verified state](bugs/a-smuggled-redaction-blanked-a-verified-state.md).
 - [`audit` said for ever that a sound database lacked rows, once the admin API had dropped a branch with nothing but a message](bugs/a-stale-branch-made-a-sound-database-incomplete.md).
 - [A stale member answered a ban with 200 and sent nothing](bugs/a-stale-member-answered-a-ban-with-an-old-event.md).
@@ -673,6 +684,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A timeline dropped the messages that followed an unban on a far branch](bugs/a-timeline-dropped-messages-after-a-far-unban.md).
 - [Around a removal a member's timeline silently lacked events, and redacted content stayed](bugs/a-timeline-lacked-events-around-a-removal.md).
 - [A timeline token that outlived a loss got a message a second time](bugs/a-timeline-repeated-a-message-after-a-loss.md).
+- [Behind nginx, a member could not scroll back past a wide fork](bugs/a-token-was-too-long-for-a-proxy.md).
 - [A contact kept a newcomer out for as long as it liked, by handing out the history slowly](bugs/a-trickle-of-history-kept-a-newcomer-out.md).
 - [A user who asked to join got the refusal of another user of the same server](bugs/a-user-got-anothers-refusal.md).
 - [A gap whose events had vanished kept every later gap of a member open](bugs/a-vanished-gap-kept-later-messages-from-a-member.md).
@@ -712,6 +724,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member that served an endless line kept real ancestors from being asked for](bugs/an-endless-line-hid-real-ancestors.md).
 - [An event lay for 33 seconds in the inbox of a Synapse with the module](bugs/an-event-lay-in-synapse-s-inbox.md).
 - [An acknowledged event was dropped as rejected, although a parked event cited it](bugs/an-event-that-a-parked-one-cited-was-dropped.md).
+- [`/sync` never gave a redaction that was obeyed late, or a message that was redacted before its content came](bugs/an-event-that-became-showable-was-never-given.md).
 - [An event that was acknowledged while a room could not tell who is in it was dropped later](bugs/an-event-was-judged-again-by-its-deliverer.md).
 - [The explanation of the current state left out a ban that the state showed](bugs/an-explanation-lacked-a-ban.md).
 - [Any member of a room of version 6 to 10 could make its export useless](bugs/an-export-could-not-be-imported.md).
@@ -749,6 +762,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A kick that was undone lost an invite for good](bugs/an-undone-kick-lost-an-invite.md).
 - [An unfinished repair left a copy of a database, which no redaction reached](bugs/an-unfinished-repair-left-its-copy.md).
 - [On an unknown Synapse, `unverifiable: refuse` let every join in](bugs/an-unknown-synapse-refused-no-join.md).
+- [After a heal, a timeline skipped newcomers' messages, and showed one that evaded a kick](bugs/an-unmerged-join-was-judged-under-later-restrictions.md).
 - [A signing key on a volume that was not mounted was replaced without a word](bugs/an-unmounted-key-was-replaced.md).
 - [An older room that was unreadable at the upgrade never found its Matrix servers](bugs/an-unreadable-older-room-was-never-greeted.md).
 - [A room that was unreadable for one run was taken to have recovered from its loss](bugs/an-unreadable-room-ended-its-loss.md).
@@ -805,6 +819,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One server's refusal put a mirror in doubt, though another gave it every event](bugs/one-refusal-put-a-mirror-in-doubt.md).
 - [A replica that does not wait for a lost ban ends the wait of the other](bugs/one-replica-ends-the-other-s-wait-for-a-ban.md).
 - [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
+- [One lying resident left a member's client with a false entry](bugs/one-resident-hid-a-reset-from-a-member-s-clients.md).
 - [One lying resident made a member's `entries` endless](bugs/one-resident-made-entries-endless.md).
 - [One member room that was out of reach delayed every sync by 30 to 110 seconds](bugs/one-silent-room-delayed-every-sync.md).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
@@ -816,6 +831,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Many overtaken plans held back the server's own bans while a replica was slow or silent](bugs/overtaken-plans-hold-back-a-ban.md).
 - [A server got its own lost events back, and named no loss](bugs/own-events-came-back-and-named-no-loss.md).
 - [Events that were padded outside their content counted as small](bugs/padded-events-counted-as-small.md).
+- [After a new join, a resident's pages left messages out](bugs/pages-left-out-content-that-could-be-had.md).
+- [While the policy server failed, pages silently left messages out](bugs/pages-left-out-what-the-policy-server-had-not-judged.md).
 - [A stranger had its forged events checked again for free under each page of its key documents](bugs/pages-of-documents-are-tried-for-free.md).
 - [One member could leave minutes of work waiting, with messages whose parents grew old while they waited](bugs/parents-grew-old-while-their-children-waited.md).
 - [Plans stayed for good, and a replica kept redacted words in one](bugs/plans-stayed-behind.md).
@@ -831,14 +848,17 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member's rooms could wait for a feed for good](bugs/rooms-waited-for-a-feed-for-good.md).
 - [After a lost disk or a move, the stream repeated whole rooms without `limited`](bugs/rooms-came-again-without-limited.md).
 - [Waiting events that were scattered over several residents resolved at about 55 a second](bugs/scattered-events-resolved-slowly.md).
+- [Scrolling back skipped messages, or got 400, once a member had become a resident](bugs/scrolling-back-broke-at-the-step-to-resident.md).
 - [Two servers whose own ACLs denied each other kept different states, and both said that they had caught up](bugs/servers-that-deny-each-other-differ.md).
 - [One user's joins through a slow server stopped every room](bugs/slow-histories-stopped-every-room.md).
 - [A stranger froze every room by having slow host names looked up](bugs/slow-names-froze-every-room.md).
 - [Slow readers could keep all streams of histories, and names could keep a witness's one place for readers](bugs/slow-readers-took-all-history-streams.md).
+- [Filters, heroes, stand-ins and the state before a timeline differed from the specification](bugs/small-differences-from-the-client-specification.md).
 - [Waiting events, invites, appointments, fraud proofs and deletions did not outlast a disk](bugs/some-acknowledged-things-were-not-refilled.md).
 - [One member could leave minutes of work waiting, with merges of old states that are as large as the present one](bugs/some-waiting-work-is-not-counted.md).
 - [A member without power made a resident grow by 15 MB a second](bugs/stalled-ancestors-piled-up.md).
 - [A stranger could make a server keep 32 MiB of key documents for every room](bugs/stapled-key-documents-had-no-bound-over-all-rooms.md).
+- [`state_ids` gave an assumed state with 200 and no label](bugs/state-ids-gave-an-assumed-state-unlabelled.md).
 - [Strangers that pushed for an unreadable room stopped all rooms of a Synapse](bugs/strangers-filled-an-unreadable-room-s-notes.md).
 - [Synapse dropped most of any backlog of over 100 events, redactions included](bugs/synapse-dropped-most-of-a-backlog.md).
 - [A server's 32nd change of key is refused by those that have seen the earlier ones](bugs/the-32nd-change-of-key-is-refused.md).

@@ -347,6 +347,7 @@ def second_join_sends_to_synapse():
     require(within(45, lambda: home.has(said)), f"after 45 s Synapse lacks A's message. {standing(server, room)}")
 
 
+@must_hold
 def assumed_state_ids_are_labelled():
     """`state_ids` is asked for the present beyond a gap, without `assumed=true`. In the control `entries` is."""
     with set_up():

@@ -163,6 +163,7 @@ def name_in_a_forgotten_join_is_not_given_away():
         require(False, "a name that has joined a room here is registered" + ", and reads that private room" * has_read)
 
 
+@must_hold
 def client_that_was_away_learns_of_a_ban():
     """A client with lazy members is away while a user whom it knows is banned, and 1,100 messages are sent. In the control they are 100."""
     with set_up():
@@ -237,6 +238,7 @@ def invite_can_be_answered_as_soon_as_it_is_shown():
     require(not wrong, f"{len(wrong)} of 10 go wrong: {'; '.join(sorted(set(wrong)))}")
 
 
+@must_hold
 def member_s_pages_fill_a_limited_sync():
     """After a short partition, a member's client fills a `limited` sync from `prev_batch` to its last token. In the control no link is cut."""
     with set_up():
@@ -275,6 +277,7 @@ def member_s_pages_fill_a_limited_sync():
     require(not missing, f"neither the syncs nor the pages between their tokens have the messages number {missing}")
 
 
+@must_hold
 def message_is_synced_once_the_ban_that_hid_it_has_lost():
     """A rogue moderator's ban loses to its demotion on another server. A message that has crossed the ban counts again.
     In the control all servers get the demotion before they get that message."""
@@ -423,6 +426,7 @@ def invite_that_has_ended_leaves_the_sync():
     eventually(70, check)
 
 
+@must_hold
 def redaction_of_an_invite_reaches_the_clients():
     """A moderator redacts an invite with a rude reason. In the control it is a ban."""
     with set_up():
@@ -459,6 +463,7 @@ def repeated_creation_makes_one_room():
     require(len(rooms) == 1, f"one request and its retries have made {len(rooms)} rooms")
 
 
+@must_hold
 def token_for_scrolling_back_outlasts_the_step_to_resident():
     """A client has `prev_batch` from a member, which becomes a resident 1,500 messages later. In the control they are 100."""
     with set_up():
@@ -624,6 +629,7 @@ def user_banned_while_its_member_is_down():
     return ada, mia, eve, room, own
 
 
+@must_hold
 def former_user_of_a_member_reads_up_to_a_ban_in_a_gap():
     """A user is banned while its member server is down, and more follows than one frame holds. In the control all fits in a frame."""
     _, _, eve, room, _ = user_banned_while_its_member_is_down()
@@ -631,6 +637,7 @@ def former_user_of_a_member_reads_up_to_a_ban_in_a_gap():
     require(read == ["bye", "own"], f"scrolling back gives {read}, and not the two messages from before the ban")
 
 
+@must_hold
 def former_user_of_a_member_reads_no_later_reason():
     """The same, and a moderator then redacts that user's message, with a reason."""
     ada, mia, eve, room, own = user_banned_while_its_member_is_down()
@@ -687,6 +694,7 @@ def join_beside_a_failing_one_is_held_to_the_limit():
     eventually(15, lambda: require(ada.membership(room, bob) != "join", "the user stays in a room of over 300 events, with a limit of 100"))
 
 
+@must_hold
 def filters_and_the_state_before_a_timeline_are_matrix_s():
     """Four answers that differ from the specification's and Synapse's. The control has no event that would tell the difference."""
     with set_up():
@@ -709,6 +717,7 @@ def filters_and_the_state_before_a_timeline_are_matrix_s():
     require(all(are_right.values()), "; ".join(what for what, is_right in are_right.items() if not is_right))
 
 
+@must_hold
 def leave_on_a_member_says_limited_for_a_gap_before_it():
     """While a member is down, more is said than one frame holds, and then its user is kicked. In the control all fits in a frame."""
     with set_up():
@@ -777,6 +786,7 @@ def new_display_name_reaches_a_room_after_a_cut():
     eventually(45, lambda: require(shown() == "New", "the change got 200, and the room still has the old name"))
 
 
+@must_hold
 def scrolling_back_after_the_step_to_resident_skips_nothing():
     """A client has `prev_batch` from a member, in a fork, and scrolls back once the server is a resident. In the control it is still a member."""
     with set_up():
@@ -832,6 +842,7 @@ def join_right_after_a_kick_is_made_or_refused():
         require(within(10, lambda: ada.membership(room, mia) == "join"), f"join {attempt + 1} got 200, and the user is not in the room")
 
 
+@must_hold
 def second_ban_does_not_show_what_has_evaded_the_first():
     """A user writes on during a cut although it is banned, until a moderator on its own side bans it too. In the control that one does not."""
     with set_up():

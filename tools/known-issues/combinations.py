@@ -366,6 +366,7 @@ def renewal_outlasts_newer_power_levels():
     require(within(45, lambda: time.sleep(1) or not left()), f"{left()} of the demoted moderator's 200 bans are not sent again. The answer has renewed: {answer.get('renewed')}")
 
 
+@must_hold
 def returning_resident_omits_no_message():
     """B's user leaves. Five messages are sent, and the room becomes `world_readable`, so that B follows it again. The user joins again,
     and scrolls back. In the control the room stays `shared`."""
@@ -544,6 +545,7 @@ def auto_join_goes_on_after_its_first_room_is_deleted():
     require(within(45, lambda: server.state(third).status == 200), "after 45 s the second upgrade is not followed")
 
 
+@must_hold
 def member_s_sync_gives_quickly_redacted_messages():
     """Three residents' users send messages for 20 seconds, and redact each at once. A member's client syncs. In the control nothing is redacted."""
     def talk(server):
@@ -628,6 +630,7 @@ def member_withdraws_a_banned_user_s_join():
     require(within(40, lambda: status()["withdrawn"]), f"40 s after its user's ban, the join has {status()}")
 
 
+@must_hold
 def member_denies_an_event_that_nobody_has():
     """A client asks a member for an event ID that does not exist. In the control it asks for one that does."""
     room = Room()

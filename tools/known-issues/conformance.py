@@ -120,6 +120,7 @@ def alias_outlasts_its_server_s_users():
     eventually(20, lambda: require((reply := cat.ask("POST", f"join/{escape(alias)}", {})).status == 200, f"the join gets {reply}"))
 
 
+@must_hold
 def returning_client_learns_of_a_ban():
     """A client with lazy members leaves a room. Somebody is banned, and the client joins again. In the control it stays."""
     with set_up():
@@ -141,6 +142,7 @@ def returning_client_learns_of_a_ban():
     require(told == "ban", f"for the client the banned user's membership is {told}")
 
 
+@must_hold
 def room_without_a_name_has_heroes():
     """One room's name is removed, and the other user of a second room leaves. A client must still be told whom to name them after.
     In the control the first never has a name, and the user stays."""
@@ -188,6 +190,7 @@ def synapse_s_rate_limit_is_a_wait():
         require(reply.status in (200, *BUSY), f"invite {rooms.index(room) + 1} gets {reply}")
 
 
+@must_hold
 def own_message_is_known_after_a_restart():
     """The server restarts between a client's message and its next sync. In the control it does not."""
     with set_up():
@@ -239,6 +242,7 @@ def long_russian_message_is_sent():
     require(reply.status == 200, f"the message gets {reply}")
 
 
+@must_hold
 def nio_drops_a_topic_that_a_merge_has_removed():
     """A moderator sets a room's first topic during a partition, while the owner demotes it. A user on the moderator's side
     follows with unchanged matrix-nio. In the control the room has had a topic before."""

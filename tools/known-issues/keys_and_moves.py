@@ -422,6 +422,7 @@ def keys_add_passes_over_no_appointment():
     require(not ignored, f"`keys add` exits with 0 and adds nothing, for {' and '.join(ignored)}")
 
 
+@must_hold
 def member_scrolls_back_behind_nginx():
     """A member's room has had a fork of 150 branches. Behind dist/nginx.conf, `messages` must page back to the create event.
     It needs nginx. In the control there are 50 branches."""

@@ -179,6 +179,7 @@ def damage_makes_no_user_seem_to_have_left():
     throughout(8, check)
 
 
+@must_hold
 def page_omits_no_unanswered_message():
     """The policy server fails just as an honest message comes unsigned. Clients of a resident and of a member sync, and fill their gaps.
     Then it is back, and they go on. In the control it does not fail."""
@@ -201,6 +202,7 @@ def page_omits_no_unanswered_message():
     require(not lacking and 404 not in asked.values(), f"{lacking} never get the message, although they have filled each gap. Asking for it got {asked}")
 
 
+@must_hold
 def denied_request_hides_nothing_for_good():
     """For a moment the policy server answers 403, "your server is not allowed to ask". In the control it answers 502."""
     room = PolicedRoom()
@@ -215,6 +217,7 @@ def denied_request_hides_nothing_for_good():
     require(within(20, lambda: not lacking()), f"the policy server has never judged the message, and it stays hidden from {lacking()}")
 
 
+@must_hold
 def later_policy_server_hides_no_earlier_message():
     """The policy server is removed by a redaction of its entry, and users talk. Later it is set again.
     In the control it is removed by an empty entry."""
@@ -268,6 +271,7 @@ def refusal_outlasts_becoming_a_resident():
     throughout(2, lambda: require("spam" not in bodies(room.mia.scroll(room.id)), "spam that was hidden for good is shown"))
 
 
+@must_hold
 def refused_redaction_is_shown_nowhere():
     """A spammer redacts its own harmless message, with the spam as the reason. In the control the spam is a message."""
     room = PolicedRoom()
@@ -308,6 +312,7 @@ def invited_name_can_be_registered_on_a_member():
     require(reply.status == 200, f"nobody has ever had that name, and registering it gets {reply}")
 
 
+@must_hold
 def slow_leave_hides_no_acknowledged_message():
     """While the policy server signs Bob's leave, a kick or a mute, the same server acknowledges a message of Bob's.
     In the control the message comes just before that request."""
@@ -404,6 +409,7 @@ def damaged_room_is_still_sent_to_synapse():
     require(within(90, lambda: home.has(event)), "a message got 200, and after 90 s without a fault the room's only other server lacks it")
 
 
+@must_hold
 def planned_leave_hides_no_acknowledged_message():
     """The same on a server with a replica, without any policy server. A message and a leave or a kick come together, each with a `txn_id`.
     In the control the leave or kick waits for the message's answer."""
@@ -462,6 +468,7 @@ def resident_s_renewal_undoes_no_unban():
         require(not again, f"300 unbans got 200, and the same server has banned {again} of those users again")
 
 
+@must_hold
 def slow_leave_voids_no_acknowledged_redaction():
     """While the policy server signs a moderator's leave, the same server acknowledges its redaction. Another resident is down meanwhile.
     In the control the redaction comes just before that request."""

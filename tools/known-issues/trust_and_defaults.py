@@ -470,6 +470,7 @@ def retry_of_a_message_after_a_crash_is_sent():
     require(first.membership(room, troll) == "ban" and first.export(room).count(b"said once") == 1, "the ban is undone, or the message doubled")
 
 
+@must_hold
 def one_resident_cannot_give_a_member_s_client_a_false_state():
     """A merge resets the topic of a moderator who has been demoted. The one resident that is no witness says that no entry has
     changed. A member's client that follows /sync must end with the true topic. In the control that resident is honest."""

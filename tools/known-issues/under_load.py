@@ -101,6 +101,7 @@ def acknowledged_leave_leaves():
         eventually(15, lambda: require(other.membership(room, bob.id) == "leave", f"the leave has got {reply}, and the user is still in the room"))  # noqa: B023
 
 
+@must_hold
 def client_can_fill_a_members_gap():
     """A member is down while 600 messages are sent. Its client follows /sync, and at each `limited` pages from `prev_batch` to its `since`,
     as the specification says. That must give it every message. In the control the member stays up."""
@@ -165,6 +166,7 @@ def member_reads_its_own_write():
     require(written.status != 200 or read.status != 200 or read.json == {"topic": "new"}, f"the write gets {written.status}, and the read after it {read}")
 
 
+@must_hold
 def sync_has_a_redaction_obeyed_late():
     """A moderator redacts on one side of a partition, and is demoted on the other. R1 first ignores that redaction, and then
     obeys it because R3 has. Its client has the words, so /sync must give it the redaction, or say `limited`. The control has no demotion."""
@@ -351,6 +353,7 @@ def overload_gives_no_old_state():
         time.sleep(0.05)
 
 
+@must_hold
 def resident_hides_what_evades_a_kick():
     """On one side of a partition a user joins, is kicked, and talks beside that kick. The other side has gone on by 1,100 events. After the heal,
     a resident there that has shown the kick must not show that message. In the control the user has joined before the partition."""
@@ -388,6 +391,7 @@ def resident_hides_what_evades_a_kick():
     throughout(3, lambda: require(message not in follow(), "the timeline shows the kick, and then the message that evades it"))
 
 
+@must_hold
 def timeline_has_what_messages_has():
     """On one side of a partition a user joins a public room and talks, and then the room is closed. The other side has gone on by 1,100 events.
     After the heal, a message that `messages` shows there must have come in the timeline, or that has said `limited`. In the control the room stays open."""

@@ -3,6 +3,7 @@
 //! A chunk holds exactly the entries of one [`Range`] of paths, and can be checked alone. The proof
 //! that one entry is present or absent is the chunk of the range that only its path is in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use roomstate_event::codec::DecodeError;
@@ -188,6 +189,29 @@ pub fn check_entry(
     state_key: &str,
 ) -> Result<Option<Pdu>, Invalid> {
     Ok(check(proof, room, state_hash, Range::entry(event_type, state_key))?.pop())
+}
+
+/// The hashes of all that a state has beside some entries, whose chunks have been checked: those of the
+/// largest subtrees without any of their paths. Two states have the same if they differ in nothing else.
+pub fn beside(state_hash: Hash, chunks: &[(Range, Vec<u8>)]) -> Result<BTreeSet<Hash>, Invalid> {
+    let named = BTreeSet::from_iter(chunks.iter().map(|it| it.0.path));
+    let is_named =
+        |range: Range| named.range(range.path..).next().is_some_and(|it| range.contains(it));
+    let mut hashes = BTreeSet::from_iter(chunks.is_empty().then_some(state_hash));
+    for (entry, chunk) in chunks {
+        let (input, mut way) = (&mut Decoder::of_kind(chunk, Kind::Chunk)?, Range::ALL);
+        for sibling in input.list::<_, Vec<_>>(entry.depth, Decoder::hash)? {
+            let (halves, side) = (way.split(), entry.path.side(way.depth));
+            hashes.extend((!is_named(halves[1 - side])).then_some(sibling));
+            way = halves[side];
+        }
+        if input.flag()? {
+            let (path, id) = (Path(input.hash()?.0), input.id()?);
+            hashes.extend((!named.contains(&path)).then(|| state_leaf(&path, &id)));
+        }
+    }
+    hashes.remove(&Hash::EMPTY);
+    Ok(hashes)
 }
 
 /// What `take` is given is not proven until this has returned.

@@ -71,7 +71,7 @@ impl Api {
             being_named: Default::default(),
             may_owe_names: Default::default(),
             limits: Limits::new(&context.settings.client),
-            transactions: Transactions::default(),
+            transactions: Transactions::load(&context)?,
             context,
             client,
             users,

@@ -62,7 +62,17 @@ impl<'a> ClientEvent<'a> {
     /// A merge can leave a state without an entry that it had, and Matrix has no way to tell a client so.
     /// This stands in: an event that exists nowhere, and that empties the entry.
     pub fn removing(entry: &'a Pdu) -> Self {
-        let content = if entry.event_type() == MEMBER { r#"{"membership":"leave"}"# } else { "{}" };
+        // Clients drop an event that lacks a field which its type requires.
+        let content = match entry.event_type() {
+            MEMBER => r#"{"membership":"leave"}"#,
+            "m.room.name" => r#"{"name":""}"#,
+            "m.room.topic" => r#"{"topic":""}"#,
+            "m.room.pinned_events" => r#"{"pinned":[]}"#,
+            "m.room.join_rules" => r#"{"join_rule":"invite"}"#,
+            "m.room.guest_access" => r#"{"guest_access":"forbidden"}"#,
+            "m.room.history_visibility" => r#"{"history_visibility":"shared"}"#,
+            _ => "{}",
+        };
         let mut event = Self { content: content.parse().ok(), redacts: None, ..Self::bare(entry) };
         event.event_id += "-removed";
         event.unsigned.removes = Some(entry.id());
@@ -87,7 +97,7 @@ impl<'a> ClientEvent<'a> {
         }
     }
 
-    fn bare(event: &'a Pdu) -> Self {
+    pub fn bare(event: &'a Pdu) -> Self {
         Self {
             event_id: event.id().to_string(),
             room_id: event.room_id(),

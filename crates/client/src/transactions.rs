@@ -1,32 +1,68 @@
 //! Telling a device which of its requests an event answers.
 //!
 //! An event carries only a hash of its transaction, and that alone keeps a retry from sending twice. The IDs
-//! are in memory: after a restart a client repeats its request, or has the event's ID already.
+//! of the newest are kept in a ring, which becomes durable with the mark that shows the event.
 
 use std::collections::{HashMap, VecDeque};
 
 use parking_lot::Mutex;
 use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
-use roomstate_node::Draft;
 use roomstate_node::author::Transaction;
+use roomstate_node::rooms::Context;
+use roomstate_node::{Draft, JobError, Records};
+use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Session, hash};
 
 const MAX_REMEMBERED: usize = 1 << 16;
 const MAX_ID_BYTES: usize = 255;
 
-#[derive(Default)]
-pub(crate) struct Transactions(Mutex<Remembered>);
+/// Each [`Row`], by its number's place in the ring. No replica has it.
+const TABLE: &str = "client transactions";
+
+pub(crate) struct Transactions(Mutex<Remembered>, Records);
 
 #[derive(Default)]
 struct Remembered {
-    /// The device, and its ID for the transaction.
-    ids: HashMap<Transaction, (String, String)>,
+    rows: HashMap<Transaction, Row>,
     oldest_first: VecDeque<Transaction>,
+    next_number: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    number: u64,
+    transaction: Transaction,
+    device_id: String,
+    txn_id: String,
+}
+
+impl Remembered {
+    fn add(&mut self, row: Row) {
+        self.next_number = row.number + 1;
+        self.oldest_first.push_back(row.transaction);
+        self.rows.insert(row.transaction, row);
+        for oldest in
+            self.oldest_first.drain(..self.oldest_first.len().saturating_sub(MAX_REMEMBERED))
+        {
+            self.rows.remove(&oldest);
+        }
+    }
 }
 
 impl Transactions {
+    pub fn load(context: &Context) -> Result<Self, JobError> {
+        let (mut rows, mut remembered): (Vec<Row>, _) = (Vec::new(), Remembered::default());
+        let read = context.records.transact(|it| {
+            it.each(TABLE, |_, row| rows.extend(serde_json::from_slice::<Row>(row)))
+        });
+        read.map_err(JobError::unavailable)?;
+        rows.sort_unstable_by_key(|it| it.number);
+        rows.into_iter().for_each(|it| remembered.add(it));
+        Ok(Self(remembered.into(), context.records.clone()))
+    }
+
     /// The ID under which the server sends. A client's own holds for one device and one `endpoint`.
     pub fn begin(
         &self,
@@ -42,12 +78,13 @@ impl Transactions {
         }
         let scoped = hash(&serde_json::json!([session.device_id, endpoint, txn_id]).to_string());
         let transaction = Transaction::of_request(room_id, draft, &scoped)?;
-        let Remembered { ids, oldest_first } = &mut *self.0.lock();
-        if ids.insert(transaction, (session.device_id.clone(), txn_id.into())).is_none() {
-            oldest_first.push_back(transaction);
-        }
-        for oldest in oldest_first.drain(..oldest_first.len().saturating_sub(MAX_REMEMBERED)) {
-            ids.remove(&oldest);
+        let mut remembered = self.0.lock();
+        if !remembered.rows.contains_key(&transaction) {
+            let (number, device_id) = (remembered.next_number, session.device_id.clone());
+            let row = Row { number, transaction, device_id, txn_id: txn_id.into() };
+            let json = serde_json::to_vec(&row).map_err(MatrixError::internal)?;
+            self.1.put_soon(TABLE, &(number % MAX_REMEMBERED as u64).to_be_bytes(), &json);
+            remembered.add(row);
         }
         Ok(scoped)
     }
@@ -57,9 +94,9 @@ impl Transactions {
         let transaction = (event.sender() == session.user).then(|| Transaction::of(event))??;
         let remembered = self.0.lock();
         remembered
-            .ids
+            .rows
             .get(&transaction)
-            .filter(|it| it.0 == session.device_id)
-            .map(|it| it.1.clone())
+            .filter(|it| it.device_id == session.device_id)
+            .map(|it| it.txn_id.clone())
     }
 }

@@ -197,10 +197,14 @@ impl RoomPolicy {
             let mut line = room.line(entry).zip(1..);
             line.find(|&(it, count)| it < position || is_last(it, count)).map(|(it, _)| it)
         };
-        let server = match then(room, self.entry) {
-            Some(entry) if !room.event_at(entry)?.is_whole() => self.server.clone(),
-            entry => entry.map(|it| named_at(room, it)).transpose()?.flatten(),
-        };
+        let Some(entry) = then(room, self.entry) else { return Ok(false) };
+        // A redacted entry no longer says whom it named, and names nobody from its redaction on.
+        let copy = room.event_at(entry)?;
+        let server =
+            match copy.is_whole() || room.redaction_of(&copy).is_some_and(|it| it < position) {
+                true => named_at(room, entry)?,
+                false => self.server.clone(),
+            };
         let Some(server) = server.filter(|it| !it.has_signed(event)) else { return Ok(false) };
         let memberships = room.memberships_of(self.state, &server.name).into_iter();
         let mut memberships = memberships.filter_map(|it| room.membership_at(then(room, it)?));

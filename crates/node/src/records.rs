@@ -21,7 +21,7 @@ impl Records {
     }
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
-    pub(crate) fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+    pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
         self.0.put_soon(table, key, value);
     }
 

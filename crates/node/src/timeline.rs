@@ -11,8 +11,8 @@ use roomstate_certificate::frame::{Age, SealedEvent};
 use roomstate_certificate::{Hash, Link};
 use roomstate_event::{EventId, Pdu, base64};
 use roomstate_protocol::sync::wire;
-use roomstate_room::Position;
 use roomstate_room::assumed::Source;
+use roomstate_room::{Position, Reach};
 
 use crate::member::{Cursor, Ending, Member};
 use crate::policy::{Awaited, hide_unapproved, read_with_answers};
@@ -23,8 +23,8 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 const RECENT: usize = 512;
 /// A log's fingerprint covers its length and this many of its last events.
 const FINGERPRINTED: usize = 256;
-/// A token for scrolling back names at most this many events, so that it fits in a URL.
-const MAX_LINKS: usize = 400;
+/// A token for scrolling back names at most this many events, so that it fits in the 8 KiB that proxies take.
+const MAX_LINKS: usize = 64;
 
 /// Where a client is in a room.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -112,7 +112,7 @@ impl Timeline {
     pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
         let from = match (self, from) {
             (Self::Member(member) | Self::Resident(_, Some(member)), Some(Token::Kept(name))) => {
-                Some(Token::Below(member.kept_scrollback(name).await?.ok_or_else(expired)?))
+                Some(Token::Below(Self::links_of(member, Token::Kept(name)).await?))
             }
             (_, Some(Token::Member(_) | Token::After(..))) => return Err(wrong_direction()),
             (_, from) => from,
@@ -133,6 +133,15 @@ impl Timeline {
             _ => Some(Token::Kept(member.keep_scrollback(below).await?)),
         };
         Ok(Batch { events, next, is_limited, has_gap: false })
+    }
+
+    /// The events from which a member's token for scrolling back goes on.
+    pub async fn links_of(member: &Member, token: Token) -> Result<Vec<Link>, JobError> {
+        match token {
+            Token::Below(links) => Ok(links),
+            Token::Kept(name) => member.kept_scrollback(name).await?.ok_or_else(expired),
+            _ => Err(expired()),
+        }
     }
 
     /// Those of the events that are redacted copies, although no obeyed redaction covers them.
@@ -233,6 +242,7 @@ fn after_event(
         }
         None => end,
     };
+    let is_limited = is_limited || after.is_some() && room.present().has_unhidden(start, end)?;
     let (is_limited, last) = (is_limited || lack_answers(&approvals), room.id_at(end.back(1)));
     Ok(Batch { events, next: Some(token_after(room, last, end)?), is_limited, has_gap: false })
 }
@@ -275,7 +285,7 @@ impl Judge {
 }
 
 /// The same for old events at any positions.
-fn judge_old(
+pub fn judge_old(
     room: &mut LiveRoom,
     positions: impl IntoIterator<Item = Position>,
 ) -> Result<(Vec<SealedEvent>, bool), JobError> {
@@ -414,7 +424,7 @@ fn judge(
     for event in events.iter_mut().filter(|it| unmerged.contains(&it.pdu.id())) {
         event.is_shown = event.record.accepted
             && match room.present().check(&event.pdu) {
-                Err(JobError::Forbidden(_)) => false,
+                Err(JobError::Forbidden(_)) => room.present().precedes_closing(&event.pdu)?,
                 outcome => outcome.map(|()| true)?,
             };
     }
@@ -436,14 +446,20 @@ fn show_ahead_of_the_merge(
     room: &mut LiveRoom,
     events: &mut [SealedEvent],
 ) -> Result<(), JobError> {
-    let (mut present, mut refused) = (room.present(), Vec::new());
+    let mut refused = Vec::new();
     for SealedEvent { pdu, .. } in events.iter().filter(|it| it.record.accepted && !it.is_shown) {
-        let is_message = pdu.state_key().is_none() && pdu.redacts().is_none();
+        // A homeserver obeys each redaction that it is shown.
+        let redaction = pdu.redacts().and(room.position(&pdu.id()));
+        let is_ignored = redaction
+            .map(|it| room.reach_at(it))
+            .transpose()?
+            .is_some_and(|it| it <= Some(Reach::Nobody));
+        let (is_message, mut present) = (pdu.state_key().is_none() && !is_ignored, room.present());
         if is_message && !present.has_merged(&pdu.id())? && present.check(pdu).is_err() {
             refused.push(pdu);
         }
     }
-    let allowed = present.allowed_once_merged(refused.into_iter())?;
+    let allowed = room.present().allowed_once_merged(refused.into_iter())?;
     events.iter_mut().for_each(|event| event.is_shown |= allowed.contains(&event.pdu.id()));
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, json};
 use roomstate_matrix::MEMBER;
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::StateId;
@@ -12,9 +12,7 @@ use crate::extent::Extent;
 use crate::view::{Found, Key, Part, Slice, Source, View, key_of};
 use crate::visibility::{are_visible, audiences};
 
-/// How many events one request looks at in search of those that it wants.
-pub(crate) const MAX_SEARCHED: usize = 2048;
-/// How many of those are read at once.
+/// How many events a search reads at once.
 pub(crate) const SEARCHED_AT_ONCE: usize = 64;
 /// A timeline or a page ends early at this size, so that a short request cannot take much memory.
 pub(crate) const MAX_TIMELINE_BYTES: usize = 2 << 20;
@@ -47,6 +45,12 @@ pub struct EventFilter {
     pub senders: Option<Vec<String>>,
     /// None of these senders.
     pub not_senders: Vec<String>,
+    /// Only these rooms.
+    pub rooms: Option<Vec<String>>,
+    /// None of these rooms.
+    pub not_rooms: Vec<String>,
+    /// Only events whose content has a `url`, or only those without one.
+    pub contains_url: Option<bool>,
 }
 
 impl EventFilter {
@@ -54,7 +58,11 @@ impl EventFilter {
     pub fn allows(&self, event: &Pdu) -> bool {
         let has_type = |list: &Vec<String>| list.iter().any(|it| matches(it, event.event_type()));
         let has_sender = |list: &Vec<String>| list.iter().any(|it| it == event.sender());
+        let has_room = |list: &Vec<String>| list.iter().any(|it| it == event.room_id());
         self.types.as_ref().is_none_or(has_type)
+            && self.rooms.as_ref().is_none_or(has_room)
+            && !has_room(&self.not_rooms)
+            && self.contains_url.is_none_or(|it| it == json::get(event.content(), "url").is_some())
             && self.senders.as_ref().is_none_or(has_sender)
             && !has_type(&self.not_types)
             && !has_sender(&self.not_senders)
@@ -70,13 +78,14 @@ fn matches(pattern: &str, text: &str) -> bool {
 }
 
 impl ShownEvent {
-    /// An event, for a user who may see an extent. A redaction that is later, or that not every member may
+    /// An event, for a user who may see an extent. A redaction that is later or hidden, or that not every member may
     /// see, comes without its reason.
     async fn new(view: &mut dyn View, found: Found, extent: &Extent) -> Result<Self, JobError> {
         let (Found { pdu, position, redaction, .. }, mut redacted_because) = (found, None);
         if let Some((redaction, at)) = redaction {
             let is_open = at < extent.end
                 && !view.within(extent, vec![redaction.id()]).await?.is_empty()
+                && view.is_approved(at).await?
                 && audiences(view, &[&redaction]).await? == [Audience::Shared];
             redacted_because = Some(if is_open { redaction } else { redaction.redacted() });
         }

@@ -3,7 +3,12 @@
 use roomstate_event::EventId;
 use serde::{Deserialize, Serialize};
 
-use crate::token::PageToken;
+use crate::token::Place;
+
+/// How many events one request looks at in search of those that it wants.
+pub(crate) const MAX_SEARCHED: usize = 2048;
+/// How many withheld events an extent lists.
+pub(crate) const MAX_WITHHELD: usize = 128;
 
 /// How much a room had, and its state then.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +19,10 @@ pub(crate) struct Extent {
     pub print: u32,
     /// How many of the log's events had got their content late.
     pub made_whole: usize,
+    /// The positions of the newest events that are left out for now: messages without their content, and
+    /// redactions that are not obeyed. One that a later extent no longer lists is news.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<usize>,
     /// The positions in the log of the heads that give the state.
     pub heads: Vec<usize>,
     pub joined: u64,
@@ -44,11 +53,16 @@ pub(crate) struct FedState {
 }
 
 impl Extent {
+    /// The events that it withholds, and a `later` one does not.
+    pub fn released_by(&self, later: &Self) -> impl Iterator<Item = usize> {
+        self.withheld.iter().copied().filter(|it| *it < later.end && !later.withheld.contains(it))
+    }
+
     /// The token of the place before a position.
-    pub fn token(&self, position: usize) -> PageToken {
+    pub fn token(&self, position: usize) -> Place {
         match self.fed {
-            None => PageToken::Log { position, end: self.end, print: self.print },
-            Some(_) => PageToken::Fed { position, end: self.end, epoch: self.print },
+            None => Place::Log { position, end: self.end, print: self.print },
+            Some(_) => Place::Fed { position, end: self.end, epoch: self.print },
         }
     }
 }

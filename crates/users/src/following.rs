@@ -63,23 +63,29 @@ struct Progress {
 /// What changes whenever a room may need a new mark.
 #[derive(Clone, PartialEq)]
 enum Version {
-    Held { is_serving: bool, resolved: usize, waiting: usize, made_whole: usize },
+    Held { is_serving: bool, resolved: usize, waiting: usize, made_whole: usize, erasures: u64 },
     Fed { snapshot: Option<Snapshot>, is_caught_up: bool, is_restored: bool },
     Absent { is_suspended: bool },
 }
 
 impl Version {
     fn of(room: RoomHandle) -> Self {
-        let Summary { standing, resolved, waiting, made_whole, .. } = room.summary();
-        Self::Held { is_serving: standing.is_serving(), resolved, waiting, made_whole }
+        let Summary { standing, resolved, waiting, made_whole, erasures, .. } = room.summary();
+        Self::Held { is_serving: standing.is_serving(), resolved, waiting, made_whole, erasures }
     }
 
     /// The version that a mark is still good for, if its room had nothing to wait for.
     fn marked_by(Mark { extent, status, is_skipped, .. }: &Mark) -> Option<Self> {
         let (resolved, made_whole) = (extent.end, extent.made_whole);
-        let version =
-            Self::Held { is_serving: true, resolved, waiting: status.waiting, made_whole };
-        (status.caught_up && !is_skipped && extent.fed.is_none()).then_some(version)
+        let version = Self::Held {
+            is_serving: true,
+            resolved,
+            waiting: status.waiting,
+            made_whole,
+            erasures: 0,
+        };
+        (status.caught_up && !is_skipped && extent.fed.is_none() && extent.withheld.is_empty())
+            .then_some(version)
     }
 }
 
@@ -372,7 +378,7 @@ impl Following {
         let known = self.index.users_in(room_id);
         let (extent, own) =
             source.run(move |view| measure(view, heads, earlier, [known, sought]).boxed()).await?;
-        Ok(Change::Measured { room_id: room_id.clone(), extent, status, own })
+        Ok(Change::Measured { room_id: room_id.clone(), extent, status: status.into(), own })
     }
 
     async fn follow_hearings(self) {

@@ -43,6 +43,9 @@ pub trait Host: Send + Sync + 'static {
     /// A held room's current state.
     fn present(&self, room_id: RoomId) -> BoxFuture<'static, Result<Present, JobError>>;
 
+    /// Briefly asks other residents for the content that a room lacks, unless a reader has had that done.
+    fn fetch_lacking_content(&self, room: RoomHandle) -> BoxFuture<'static, ()>;
+
     /// The open invites from other servers.
     fn invites(&self) -> BoxFuture<'static, Vec<Invite>>;
 

@@ -10,15 +10,14 @@ use roomstate_node::JobError;
 use roomstate_node::member::Member;
 
 use crate::events::{
-    EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, ShownEvent, read_entries, read_state, slices_of,
-    timeline_of,
+    EventFilter, MAX_TIMELINE_BYTES, ShownEvent, read_entries, read_state, slices_of, timeline_of,
 };
-use crate::extent::Extent;
+use crate::extent::{Extent, MAX_SEARCHED};
 use crate::index::Index;
 use crate::mark::Mark;
-use crate::token::PageToken;
+use crate::token::{PageToken, Place};
 use crate::unfed::Unfed;
-use crate::view::{Hole, Part, Source, View, member_key};
+use crate::view::{Goal, Hole, Part, Source, View, member_key, unanswered};
 use crate::visibility::seen_by;
 
 /// How many events a page reads at once. It ends only between two such steps, so its size may pass its limit by that much.
@@ -67,6 +66,8 @@ pub fn not_in_room() -> JobError {
 struct PageRequest {
     from: Option<PageToken>,
     to: Option<PageToken>,
+    /// What the room had at `to`, if that is a token of the stream.
+    extent_at_goal: Option<Extent>,
     direction: Direction,
     limit: usize,
     filter: EventFilter,
@@ -90,6 +91,28 @@ impl Reader {
         Ok(Self { source, index, user: user.into(), extent, unfed })
     }
 
+    /// The room as it was at a token of the stream from the user's present stay. Any other token changes nothing.
+    pub async fn at(mut self, token: PageToken) -> Result<Self, JobError> {
+        let (Place::Stream(token), room_id) = (token.place, self.source.room_id()) else {
+            return Ok(self);
+        };
+        let room = self.index.room_of(&self.user, room_id).filter(|it| it.is_joined());
+        let serial = self
+            .index
+            .serial_of(token)
+            .filter(|&at| room.is_some_and(|it| it.entry.was_joined_at(at)));
+        if let Some(serial) = serial
+            && let Some((mark, true)) = self.index.mark_at(room_id, serial).await?
+        {
+            let earlier = mark.extent.clone();
+            let fitting = self
+                .source
+                .run(|view| Box::pin(async move { Ok(view.fits(&earlier).then_some(earlier)) }));
+            self.extent = fitting.await?.unwrap_or(self.extent);
+        }
+        Ok(self)
+    }
+
     /// Whether this server is a member of the room, so that residents supply what is read.
     pub fn is_fetched(&self) -> bool {
         self.extent.fed.is_some()
@@ -106,8 +129,10 @@ impl Reader {
         let has_newest =
             if direction == Direction::Forward { to.is_none() } else { from.is_none() };
         self.unfed.require_none(|it| has_newest || it.redacts().is_some())?;
-        let (from, to) = (self.in_log(from).await?, self.in_log(to).await?);
-        let request = PageRequest { from, to, direction, limit, filter };
+        let is_forward = direction == Direction::Forward;
+        let ((from, _), (to, extent_at_goal)) =
+            (self.in_log(from, is_forward).await?, self.in_log(to, !is_forward).await?);
+        let request = PageRequest { from, to, extent_at_goal, direction, limit, filter };
         let (extent, user, former) = (self.extent.clone(), self.user.clone(), self.source.former());
         self.source
             .read_timeline(move |view| request.read(view, extent, user, former).boxed())
@@ -184,12 +209,21 @@ impl Reader {
         Ok(read_state(&self.source, &self.extent, slices))
     }
 
-    /// The place in the log for which a token of the stream stands.
-    async fn in_log(&self, token: Option<PageToken>) -> Result<Option<PageToken>, JobError> {
-        let Some(PageToken::Stream(token)) = token else { return Ok(token) };
+    /// The place in the log for which a token of the stream stands, and the room's extent there. If its mark is no
+    /// longer kept, an earlier one does where that only `adds_events`.
+    async fn in_log(
+        &self,
+        token: Option<PageToken>,
+        adds_events: bool,
+    ) -> Result<(Option<PageToken>, Option<Extent>), JobError> {
+        let Some(PageToken { place: Place::Stream(token), .. }) = token else {
+            return Ok((token, None));
+        };
         let serial = self.index.serial_of(token).ok_or_else(expired)?;
-        let mark = self.index.mark_at(self.source.room_id(), serial).await?.ok_or_else(expired)?;
-        Ok(Some(mark.extent.token(mark.extent.end)))
+        let found = self.index.mark_at(self.source.room_id(), serial).await?;
+        let (mark, _) =
+            found.filter(|(_, is_exact)| *is_exact || adds_events).ok_or_else(expired)?;
+        Ok((Some(mark.extent.token(mark.extent.end).into()), Some(mark.extent.clone())))
     }
 }
 
@@ -206,13 +240,26 @@ impl PageRequest {
         if is_forward && self.from.is_none() && extent.fed.is_some() {
             return Err(only_back());
         }
-        let [from, to] = [self.from, self.to].map(|token| {
-            token.map(|it| view.adopt(&extent, it, former.as_ref()).ok_or_else(expired)).transpose()
-        });
-        let (start, to) =
-            (from?.unwrap_or_else(|| extent.token(if is_forward { 0 } else { extent.end })), to?);
-        let goal = to.as_ref().map_or(extent.end, |it| it.position().unwrap_or_default());
-        let (mut next, mut events) = (Some(start.clone()), Vec::new());
+        let adopt = |view: &dyn View, it: &PageToken| {
+            view.adopt(&extent, &it.place, former.as_ref()).ok_or_else(expired)
+        };
+        let to = self
+            .to
+            .as_ref()
+            .map(|it| adopt(view, it))
+            .transpose()?
+            .map(|place| Goal { place, extent: self.extent_at_goal });
+        let start = self
+            .from
+            .unwrap_or_else(|| extent.token(if is_forward { 0 } else { extent.end }).into());
+        let first = match is_forward {
+            true => adopt(view, &start)?,
+            false => view
+                .turn_back(&extent, (&start, to.as_ref()), former.as_ref())?
+                .ok_or_else(expired)?,
+        };
+        let goal = to.as_ref().map_or(extent.end, |it| it.place.position().unwrap_or_default());
+        let (mut next, mut events) = (Some(first), Vec::<ShownEvent>::new());
         let (mut searched, mut bytes) = (0, 0);
         while let Some(at) = &next
             && events.len() < self.limit
@@ -228,8 +275,11 @@ impl PageRequest {
                     next.take_if(|_| events.is_empty());
                     break;
                 }
-                let (in_order, hole) = view.events(&extent, at..goal.min(at + step)).await?;
-                found = (hole != Some(Hole::Unstored)).then_some(in_order).ok_or_else(only_back)?;
+                found = match view.events(&extent, at..goal.min(at + step)).await? {
+                    (in_order, None) => in_order,
+                    (_, Some(Hole::Unstored)) => return Err(only_back()),
+                    (_, Some(Hole::Unanswered)) => return Err(unanswered()),
+                };
                 next = Some(extent.token(goal.min(at + step)));
             } else {
                 (found, next) = view.events_before(&extent, (at, to.as_ref()), step).await?;
@@ -240,6 +290,11 @@ impl PageRequest {
             bytes += shown.iter().map(ShownEvent::size_bytes).sum::<usize>();
             events.extend(shown);
         }
+        let anchor = events.last().filter(|_| !is_forward).map(|it| it.pdu.id());
+        let next = next.map(|place| match view.has_passed_before(&place) {
+            true => PageToken { resumed: Some(place), ..start.clone() },
+            false => PageToken { place, anchor, resumed: None },
+        });
         Ok(Page { events, start, next, searched })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use roomstate_event::{Pdu, RoomId};
+use roomstate_event::{Pdu, RoomId, json};
 use roomstate_node::JobError;
 use roomstate_node::member::Member;
 use tokio::sync::OnceCell;
@@ -13,13 +13,13 @@ use tokio::sync::OnceCell;
 use crate::allowance::Allowance;
 use crate::audience::Audience;
 use crate::events::{
-    EventFilter, MAX_SEARCHED, MAX_TIMELINE_BYTES, SEARCHED_AT_ONCE, ShownEvent, are_for,
-    read_entries, read_state, timeline_of,
+    EventFilter, MAX_TIMELINE_BYTES, SEARCHED_AT_ONCE, ShownEvent, are_for, read_entries,
+    read_state, timeline_of,
 };
-use crate::extent::Extent;
+use crate::extent::{Extent, MAX_SEARCHED};
 use crate::mark::Mark;
 use crate::token::PageToken;
-use crate::view::{Key, Part, Slice, Source, View, key_of, member_key};
+use crate::view::{Key, Part, Resumed, Slice, Source, View, key_of, member_key};
 
 /// The entries without which a client cannot show a room. A partial state has them.
 const ESSENTIALS: [&str; 10] = [
@@ -38,6 +38,8 @@ const ESSENTIALS: [&str; 10] = [
 const HEROES: usize = 6;
 /// Finding them takes the whole state, so a larger room has none.
 const MAX_ENTRIES_WITH_HEROES: u64 = 10_000;
+/// In a larger room, a client with lazy members whose state is unknown is told that the new one is partial.
+const MAX_MEMBERS_GIVEN_ANEW: u64 = 10_000;
 const MAX_CACHED: usize = 64;
 /// A larger span is not kept for others.
 const MAX_CACHED_BYTES: usize = 1 << 20;
@@ -53,8 +55,21 @@ pub struct SpanOptions {
     pub lazy_members: bool,
     /// Whether the whole state is wanted, and not only its changes.
     pub whole_state: bool,
+    /// Whether the user adds a whole state to the one that it has, as a Matrix client does.
+    pub keeps_old_state: bool,
     /// How many bytes of events one answer may have, beyond the essentials of each room.
     pub max_bytes: Option<usize>,
+}
+
+/// What a user has of a room.
+#[derive(Clone)]
+pub(crate) enum Known {
+    Nothing,
+    /// Some of its events and of its state, and nothing tells which.
+    Something,
+    /// Some of its events, and a state from this extent on.
+    AtLeast(Extent),
+    Exactly(Extent),
 }
 
 /// What has happened in a room.
@@ -78,6 +93,8 @@ pub struct Span {
     /// How many entries a member has fetched for a whole state, those that did not fit included.
     pub fetched_entries: usize,
     extent: Extent,
+    /// The timeline's events before this position come late.
+    start: usize,
 }
 
 /// A span without its state, and where that is.
@@ -92,8 +109,9 @@ struct Outline {
 impl Span {
     /// The place from which to page back, to get what comes before the timeline's event with this index.
     pub fn token_before(&self, index: usize) -> PageToken {
-        let position = self.timeline.get(index).map(|it| it.position);
-        self.extent.token(position.unwrap_or(self.extent.end))
+        let next = self.timeline.iter().skip(index).find(|it| it.position >= self.start);
+        let place = self.extent.token(next.map_or(self.extent.end, |it| it.position));
+        PageToken { place, anchor: next.map(|it| it.pdu.id()), resumed: None }
     }
 
     /// How many users are joined, and how many are invited. A member server does not know.
@@ -114,11 +132,11 @@ impl Span {
             && !self.is_limited
     }
 
-    /// The span up to an extent. Without `from`, the user has nothing of the room. Whatever only `user`
+    /// The span up to an extent. Whatever only `user`
     /// needs is in it too, and nothing in it depends on events that the history visibility keeps from `user`.
     pub(crate) async fn read(
         source: &Source,
-        extents: (Option<Extent>, Extent),
+        extents: (Known, Extent),
         (options, allowance): (&SpanOptions, &Allowance),
         user: Option<&str>,
     ) -> Result<Self, JobError> {
@@ -137,7 +155,7 @@ impl Span {
             Some((from, slices)) => read_within(source, (&from, slices), allowance).await?.0,
             None => Some(Vec::new()),
         };
-        span.is_partial_state = state.is_none() || removed.is_none();
+        span.is_partial_state |= state.is_none() || removed.is_none();
         span.removed = removed.into_iter().flatten().map(|it| it.pdu).collect();
         span.state = match state {
             Some(state) => state,
@@ -174,16 +192,28 @@ impl Span {
 impl Outline {
     async fn of(
         view: &mut dyn View,
-        (from, to): (Option<Extent>, Extent),
+        (known, to): (Known, Extent),
         options: SpanOptions,
         user: Option<String>,
         former: Option<Member>,
     ) -> Result<Self, JobError> {
         view.require_fit(&to)?;
-        let resumed = from.as_ref().and_then(|it| view.resume(it, &to, former.as_ref()));
-        let is_lost = from.is_some() && resumed.is_none();
-        let (from, late) = resumed.unzip();
-        let given = (from.as_ref().map(|it| it.end), late.unwrap_or_default());
+        let resumed = match &known {
+            Known::AtLeast(from) | Known::Exactly(from) => {
+                view.resume(from, &to, former.as_ref())?
+            }
+            Known::Nothing | Known::Something => None,
+        };
+        let (from, given, is_lost) = match (&known, resumed) {
+            (Known::Exactly(_), Some(Resumed { from, late, is_limited })) => {
+                let given = (Some(from.end), Vec::from_iter(late));
+                (Some(from), given, is_limited)
+            }
+            (known, resumed) => {
+                (resumed.map(|it| it.from), (None, Vec::new()), !matches!(known, Known::Nothing))
+            }
+        };
+        let start = given.0.unwrap_or_default();
         let (mut timeline, is_limited) =
             newest_events(view, given, &to, &options, user.as_deref()).await?;
         let keys = Vec::from_iter(timeline.iter().filter_map(|it| key_of(&it.pdu)));
@@ -202,22 +232,41 @@ impl Outline {
             let gone = view.slices(&from, Part::Only(gone.collect()))?;
             (changed, removed) = (Some(keys), Some((from, gone)));
         }
-        let is_whole_state = changed.is_none() || options.whole_state;
+        let is_whole_state =
+            changed.is_none() || options.whole_state || matches!(known, Known::AtLeast(_));
+        // Such a user keeps each member that is not named, even one who has been banned since.
+        let needs_all = options.lazy_members
+            && options.keeps_old_state
+            && changed.is_none()
+            && !matches!(known, Known::Nothing);
+        let size = to.fed.as_ref().map_or(to.joined + to.invited, |it| it.entries);
+        let is_partial_state = needs_all && size > MAX_MEMBERS_GIVEN_ANEW;
         let changed = changed.unwrap_or_default();
         let has_changed = is_whole_state || !changed.is_empty();
         let heroes = if has_changed { heroes(view, &to).await? } else { None };
         let senders = timeline.iter().map(|it| it.pdu.sender());
         let others = heroes.iter().flatten().chain(&user).filter(|_| is_whole_state);
         let needed = Vec::from_iter(senders.chain(others.map(String::as_str)).map(member_key));
-        let part = match (is_whole_state, options.lazy_members) {
-            (true, true) => Part::Settings(needed.clone()),
+        let part = match (is_whole_state, options.lazy_members && needs_all == is_partial_state) {
+            (true, true) => {
+                let members = changed.into_iter().filter(|it| it.0 == roomstate_matrix::MEMBER);
+                Part::Settings(members.chain(needed.clone()).collect())
+            }
             (true, false) => Part::All,
             (false, true) => Part::Only([changed, needed.clone()].concat()),
             (false, false) => Part::Only(changed),
         };
         let (state, is_limited) = (view.slices(&to, part)?, is_limited || is_lost);
-        let span =
-            Span { timeline, is_limited, is_whole_state, heroes, extent: to, ..Span::default() };
+        let span = Span {
+            timeline,
+            is_limited,
+            is_whole_state,
+            is_partial_state,
+            heroes,
+            extent: to,
+            start,
+            ..Span::default()
+        };
         Ok(Self { span, state, needed, removed })
     }
 }
@@ -283,10 +332,22 @@ async fn newest_events(
 }
 
 async fn heroes(view: &mut dyn View, extent: &Extent) -> Result<Option<Vec<String>>, JobError> {
-    match view.entry_ids(extent, &[("m.room.name".into(), String::new())]).await?[..] {
-        [None] => view.some_members(extent, HEROES, MAX_ENTRIES_WITH_HEROES).await,
-        _ => Ok(None),
+    for slice in view.slices(extent, Part::Only(vec![("m.room.name".into(), String::new())]))? {
+        let name = |it: &Pdu| {
+            json::get(it.content(), "name").and_then(json::string).is_some_and(|it| !it.is_empty())
+        };
+        if view.read(extent, slice).await?.0.iter().any(|it| name(&it.pdu)) {
+            return Ok(None);
+        }
     }
+    let Some(mut members) = view.some_members(extent, MAX_ENTRIES_WITH_HEROES).await? else {
+        return Ok(None);
+    };
+    // A user who is alone names the room after those who have left.
+    if members.iter().filter(|it| it.1).count() > 1 {
+        members.retain(|it| it.1);
+    }
+    Ok(Some(members.into_iter().take(HEROES).map(|it| it.0).collect()))
 }
 
 /// The latest spans. All who wait for a room's next message want the same one.
@@ -305,7 +366,7 @@ impl Cache {
         options: &SpanOptions,
     ) -> Result<Arc<Span>, JobError> {
         let cell = self.cell((source.room_id().clone(), [from.serial, to.serial], options.clone()));
-        let extents = || (Some(from.extent.clone()), to.extent.clone());
+        let extents = || (Known::Exactly(from.extent.clone()), to.extent.clone());
         let allowance = Allowance::new(options.max_bytes.map(|_| MAX_CACHED_BYTES));
         let read = || async {
             Span::read(source, extents(), (options, &allowance), None).await.map(Arc::new)

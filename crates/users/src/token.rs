@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use roomstate_event::EventId;
 use roomstate_node::JobError;
 use roomstate_node::timeline::Token;
 
@@ -16,9 +17,19 @@ pub struct StreamToken {
     pub(crate) follows_loss: bool,
 }
 
+/// Where a page begins or ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageToken {
+    pub(crate) place: Place,
+    /// The event after that place. It outlasts the order of a timeline or a log.
+    pub(crate) anchor: Option<EventId>,
+    /// How far the pages have come in a log with another order, in which they have to skip what follows the place.
+    pub(crate) resumed: Option<Place>,
+}
+
 /// A place between two of a room's events.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PageToken {
+pub(crate) enum Place {
     /// After the first `position` events of a log.
     Log {
         /// How many events come before it.
@@ -43,7 +54,7 @@ pub enum PageToken {
     Old(Token),
 }
 
-impl PageToken {
+impl Place {
     pub(crate) fn position(&self) -> Option<usize> {
         match self {
             Self::Log { position, .. } | Self::Fed { position, .. } => Some(*position),
@@ -68,11 +79,11 @@ impl FromStr for StreamToken {
             let (serial, run) = (serial.parse().ok()?, u32::from_str_radix(run, 16).ok()?);
             Some(Self { serial, run, follows_loss })
         };
-        parse().ok_or_else(|| JobError::invalid("that is no token of this server's"))
+        parse().ok_or_else(unknown)
     }
 }
 
-impl fmt::Display for PageToken {
+impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Log { position, end, print } => write!(f, "t{position}_{end}_{print:x}"),
@@ -83,7 +94,7 @@ impl fmt::Display for PageToken {
     }
 }
 
-impl FromStr for PageToken {
+impl FromStr for Place {
     type Err = JobError;
 
     fn from_str(text: &str) -> Result<Self, JobError> {
@@ -102,4 +113,34 @@ impl FromStr for PageToken {
         }
         parse().map_or_else(|| text.parse().map(Self::Stream), Ok)
     }
+}
+
+impl From<Place> for PageToken {
+    fn from(place: Place) -> Self {
+        Self { place, anchor: None, resumed: None }
+    }
+}
+
+impl fmt::Display for PageToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let anchor = self.anchor.map(|it| it.to_string().split_off(1)).unwrap_or_default();
+        let resumed = self.resumed.as_ref().map(Place::to_string).unwrap_or_default();
+        f.write_str(format!("{}.{anchor}.{resumed}", self.place).trim_end_matches('.'))
+    }
+}
+
+impl FromStr for PageToken {
+    type Err = JobError;
+
+    fn from_str(text: &str) -> Result<Self, JobError> {
+        let mut parts = text.splitn(3, '.');
+        let place = parts.next().unwrap_or_default().parse()?;
+        let anchor = parts.next().filter(|it| !it.is_empty()).map(|it| format!("${it}").parse());
+        let anchor = anchor.transpose().map_err(|_| unknown())?;
+        Ok(Self { place, anchor, resumed: parts.next().map(str::parse).transpose()? })
+    }
+}
+
+fn unknown() -> JobError {
+    JobError::invalid("that is no token of this server's")
 }

@@ -4,7 +4,9 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use roomstate_federation::MatrixError;
 use roomstate_users::EventFilter;
-use ruma::api::client::filter::{FilterDefinition, RoomEventFilter, create_filter, get_filter};
+use ruma::api::client::filter::{
+    FilterDefinition, RoomEventFilter, UrlFilter, create_filter, get_filter,
+};
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
 
 use crate::accounts::Session;
@@ -47,22 +49,27 @@ pub(super) fn require_own(session: &Session, user: &UserId) -> Result<(), Matrix
         .ok_or_else(|| MatrixError::forbidden("that is another user"))
 }
 
-/// What a filter says about types and senders.
+/// What a filter says about single events.
 pub(super) fn of_events(filter: &RoomEventFilter) -> Result<EventFilter, MatrixError> {
     let types = || filter.types.iter().flatten().chain(&filter.not_types).map(String::len);
     let senders = filter.senders.iter().flatten().chain(&filter.not_senders);
-    let bytes: usize = types().chain(senders.map(|it| it.as_str().len())).sum();
+    let rooms = filter.rooms.iter().flatten().chain(&filter.not_rooms).map(|it| it.as_str().len());
+    let bytes: usize = types().chain(rooms).chain(senders.map(|it| it.as_str().len())).sum();
     if types().count() > MAX_PATTERNS || bytes > MAX_FILTER_BYTES {
         return Err(MatrixError::invalid_param(format!(
             "a filter names at most {MAX_PATTERNS} types, and has at most {MAX_FILTER_BYTES} bytes"
         )));
     }
     let names = |users: &Vec<OwnedUserId>| Vec::from_iter(users.iter().map(ToString::to_string));
+    let rooms = |ids: &Vec<OwnedRoomId>| Vec::from_iter(ids.iter().map(ToString::to_string));
     Ok(EventFilter {
         types: filter.types.clone(),
         not_types: filter.not_types.clone(),
         senders: filter.senders.as_ref().map(names),
         not_senders: names(&filter.not_senders),
+        rooms: filter.rooms.as_ref().map(rooms),
+        not_rooms: rooms(&filter.not_rooms),
+        contains_url: filter.url_filter.as_ref().map(|it| matches!(it, UrlFilter::EventsWithUrl)),
     })
 }
 

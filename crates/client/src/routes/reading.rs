@@ -63,6 +63,7 @@ pub(super) async fn messages(
     session: Session,
     request: get_message_events::v3::Request,
 ) -> Answer {
+    call.api.users.fetch_lacking_content(&session.user, &request.room_id.as_str().into()).await;
     let reader = reader(&call, &session, &request.room_id).await?;
     let parse = |token: &Option<String>| {
         token.as_deref().filter(|it| !it.is_empty()).map(str::parse).transpose()
@@ -137,13 +138,15 @@ pub(super) async fn state(
     list((&call, &session, &reader), reader.state(), ["[", "]"], as_json).await
 }
 
-/// `at` is ignored. The stream brings a client whatever has changed since, so it ends with the same members.
 pub(super) async fn members(
     call: Call,
     session: Session,
     request: get_member_events::v3::Request,
 ) -> Answer {
-    let reader = reader(&call, &session, &request.room_id).await?;
+    let mut reader = reader(&call, &session, &request.room_id).await?;
+    if let Some(token) = request.at.as_ref().and_then(|it| it.parse().ok()) {
+        reader = reader.at(token).await?;
+    }
     let write = move |event: &ShownEvent| {
         let membership = membership_of(&event.pdu)?;
         let is_wanted = request.membership.as_ref().map(|it| it.as_str() == membership);

@@ -101,6 +101,7 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
         filter: filters::of_events(&filter.timeline)?,
         lazy_members: !filter.state.lazy_load_options.is_disabled(),
         whole_state: request.full_state,
+        keeps_old_state: true,
         max_bytes: Some(api.context.settings.client.sync_mib.saturating_mul(1 << 20)),
     };
     let since = request.since.as_deref().filter(|it| !it.is_empty()).map(str::parse).transpose()?;
@@ -191,7 +192,7 @@ impl Writer<'_> {
     }
 
     /// Unless it has asked for the state after the timeline, a client takes the rest from that timeline.
-    fn state<'a>(&self, span: &'a Span, timeline: &[ShownEvent]) -> Vec<ClientEvent<'a>> {
+    fn state<'a>(&self, span: &'a Span, timeline: &'a [ShownEvent]) -> Vec<ClientEvent<'a>> {
         let told = timeline.iter().filter(|it| it.is_in_force && !self.use_state_after);
         let told = HashSet::<EventId>::from_iter(told.map(|it| it.pdu.id()));
         let new = span
@@ -199,7 +200,18 @@ impl Writer<'_> {
             .iter()
             .filter(|it| self.state_filter.allows(&it.pdu) && !told.contains(&it.pdu.id()));
         let removed = span.removed.iter().filter(|it| self.state_filter.allows(it));
-        new.map(ClientEvent::new).chain(removed.map(ClientEvent::removing)).collect()
+        // The state before a timeline has the entries that this timeline replaces.
+        let (mut keys, is_cut) = (HashSet::new(), span.is_whole_state || span.is_limited);
+        let replaced = timeline
+            .iter()
+            .filter(|it| {
+                is_cut
+                    && !self.use_state_after
+                    && keys.insert((it.pdu.event_type(), it.pdu.state_key()))
+            })
+            .filter_map(|it| it.replaced.as_ref().filter(|it| self.state_filter.allows(it)));
+        let changed = new.map(ClientEvent::new).chain(removed.map(ClientEvent::removing));
+        replaced.map(ClientEvent::bare).chain(changed).collect()
     }
 
     fn summary(&self, span: &Span) -> Value {

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_room::{Position, check_with};
 
 use super::draft_of;
@@ -30,6 +30,25 @@ pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, Job
     Ok(gives_way_to(room, planned, entry)?
         || forbids_later(room, planned, last_parent)?
         || fork_resets(room, planned, last_parent)?)
+}
+
+/// Whether this server has made a message since, which would then seem to evade `planned`.
+pub(super) fn would_hide(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+    let is_removal = matches!(membership_of(planned).as_deref(), Some("ban" | "leave"));
+    let is_at_stake = |&it: &Position| {
+        let sender = room.sender_at(it);
+        room.key_at(it).is_none()
+            && is_user_of(&room.context.settings.name, sender)
+            && (planned.event_type() == "m.room.power_levels"
+                || is_removal && planned.state_key() == Some(sender))
+    };
+    let at_stake = accepted_after(room, last_parent_of(room, planned)).filter(is_at_stake);
+    for later in Vec::from_iter(at_stake.take(MAX_CHECKED)) {
+        if forbids(room, planned, later)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a new event in place of `planned` would undo an entry that has come since, and [supersedes] it.

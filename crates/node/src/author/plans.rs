@@ -24,7 +24,7 @@ use roomstate_store::{Database, intact_stretch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
-use super::overtaken::{SUPERSEDED, can_be_superseded, is_superseded, would_undo};
+use super::overtaken::{SUPERSEDED, can_be_superseded, is_superseded, would_hide, would_undo};
 use super::retries::{self, Transaction};
 use super::signer::{Signer, has_past};
 use super::{Author, admit, draft_of, save_once, sign_alone};
@@ -253,7 +253,7 @@ impl Planner {
     ) -> Result<Pdu, JobError> {
         let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
         let (planner, planned) = (self.clone(), event.clone());
-        let save = move |room: &mut LiveRoom| planner.admit_planned(room, planned);
+        let save = move |room: &mut LiveRoom| planner.admit_planned(room, (planned, is_new));
         match room.run_admitted(priority, save).await {
             Ok(Some(event)) => return Ok(event),
             Ok(None) if is_new => {}
@@ -294,13 +294,17 @@ impl Planner {
     }
 
     /// Gives nothing if the event would undo those that have overtaken it.
-    fn admit_planned(&self, room: &mut LiveRoom, event: Pdu) -> Result<Option<Pdu>, JobError> {
+    fn admit_planned(
+        &self,
+        room: &mut LiveRoom,
+        (event, is_new): (Pdu, bool),
+    ) -> Result<Option<Pdu>, JobError> {
         let transaction = Some(self.transaction);
         if let Some(event) = retries::event_of(room, transaction)? {
             return Ok(Some(event));
         }
         require_still_allowed(room, &event, self.draft_of(&event))?;
-        if would_undo(room, &event)? {
+        if would_undo(room, &event)? || is_new && would_hide(room, &event)? {
             return Ok(None);
         }
         let event = admit(room, sign_alone(event, &self.author.key)?)?;

@@ -36,7 +36,7 @@ pub(crate) fn digest(value: &impl Serialize) -> Digest {
 }
 
 /// The hash of a transaction ID and its scope.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Transaction(Digest);
 
 impl Transaction {

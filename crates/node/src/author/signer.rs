@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use roomstate_event::{Pdu, SigningKey};
 
-use super::overtaken::{SUPERSEDED, is_superseded, would_undo};
+use super::overtaken::{SUPERSEDED, is_superseded, would_hide, would_undo};
 use super::{Author, admit, sign_alone};
 use crate::policy_server::{MAX_SIGNINGS, Need, OUTPACED, PolicyServer};
 use crate::rooms::restricts;
@@ -67,7 +67,10 @@ impl Signer {
             if is_superseded(room, &returned, |_| false)? {
                 return Err(JobError::forbidden(SUPERSEDED));
             }
-            if returned.auth_events() == unsigned.auth_events() && !would_undo(room, &returned)? {
+            if returned.auth_events() == unsigned.auth_events()
+                && !would_undo(room, &returned)?
+                && !would_hide(room, &returned)?
+            {
                 return admit(room, returned);
             }
         }

@@ -10,6 +10,7 @@ mod answers;
 mod banned;
 mod bans;
 mod blanks;
+mod changes;
 mod conditions;
 mod delivery;
 mod discretion;

@@ -131,16 +131,6 @@ impl Member {
         self.read(move |_, database, _| member_erasures::redactions_of(database, &events)).await
     }
 
-    /// A resident's word on the entries in which the states after two lists of heads differ, unless they are too many.
-    pub async fn changed_keys(
-        &self,
-        from: &[EventId],
-        to: &[EventId],
-    ) -> Result<Option<Vec<(String, String)>>, MemberError> {
-        let to = roomstate_certificate::At::heads(to.iter().copied());
-        Ok(self.ask_for_changes(from, &to, &[]).await?.1.entries)
-    }
-
     /// Whether a redaction has erased its target. While that cannot be fetched, only a moderator's counts.
     pub async fn has_obeyed(&self, redaction: &Pdu) -> Result<bool, MemberError> {
         let Some(target) = redaction.redacts() else { return Ok(false) };

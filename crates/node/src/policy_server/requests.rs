@@ -141,7 +141,12 @@ impl PolicyRequests {
             };
             tell.send_replace(Some(match outcome {
                 Ok(Ok(signature)) => Answer::Signed(signature),
-                Ok(Err(ClientError::Refused(it))) if it.errcode == "M_FORBIDDEN" => Answer::Refused,
+                // With 403 it says that this server may not ask, and nothing about the event.
+                Ok(Err(ClientError::Refused(it)))
+                    if it.errcode == "M_FORBIDDEN" && it.status == 400 =>
+                {
+                    Answer::Refused
+                }
                 _ => Answer::Failed,
             }));
         });

@@ -74,6 +74,8 @@ pub struct Summary {
     pub postponed: usize,
     /// How many events have got their content after their redacted copy.
     pub made_whole: usize,
+    /// How many events have had their content erased since the room was loaded.
+    pub erasures: u64,
     /// Whether some of its events rest on an assumption.
     pub has_assumptions: bool,
     /// Whether any of its events may name a policy server.

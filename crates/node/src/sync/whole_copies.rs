@@ -73,6 +73,56 @@ pub(super) async fn keep_fetching(syncing: Syncing, sync: Arc<RoomSync>) {
     }
 }
 
+/// How far the log's redacted copies have been asked for on behalf of readers.
+#[derive(Default)]
+struct AskedForReaders(Position);
+
+impl Syncing {
+    /// Asks residents now for the content that a room lacks. Each copy holds readers up only once, and briefly.
+    pub async fn fetch_for_readers(&self, room: &RoomHandle) -> Result<(), JobError> {
+        let (sync, deadline) =
+            (self.room(room), Instant::now() + TIMERS.answers.whole_state_patience);
+        while Instant::now() < deadline {
+            let find = |room: &mut LiveRoom| {
+                let (first, mut ids) = (room.slot::<AskedForReaders>().0.0, Vec::new());
+                let blanks = Vec::from_iter(room.lacking_content_from(first).take(ASKED));
+                for &event in &blanks {
+                    ids.extend(
+                        (!room.present().is_hidden_from_us(event)?).then(|| room.id_at(event)),
+                    );
+                }
+                Ok(blanks.last().map(|&last| (ids, last + 1)))
+            };
+            let Some((ids, end)) = room.run(Priority::Live, find).await? else { break };
+            let holders = sync.residents(MAX_HOLDERS).into_iter().map(Holder::Roomstate).collect();
+            let _ = timeout_at(deadline, ask_in_turn(self, &sync, holders, ids)).await;
+            let note = move |room: &mut LiveRoom| {
+                let (AskedForReaders(asked), _) = room.slot();
+                *asked = end.max(*asked);
+                Ok(())
+            };
+            room.run(Priority::Live, note).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the events that none of the holders has given whole.
+async fn ask_in_turn(
+    syncing: &Syncing,
+    sync: &RoomSync,
+    holders: Vec<Holder>,
+    mut ids: Vec<EventId>,
+) -> Result<Vec<EventId>, JobError> {
+    for holder in holders {
+        if !ids.is_empty() {
+            fetch(syncing, sync, &holder, ids.clone()).await;
+            ids = still_blank(sync, ids).await?;
+        }
+    }
+    Ok(ids)
+}
+
 /// The events of which a room has only redacted copies, with the acknowledged ones that wait.
 pub(super) async fn all_redacted(room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
     let list = |room: &mut LiveRoom| {
@@ -160,12 +210,7 @@ async fn mend(
         let Round { mut ids, has_news, entries } = sync.room.run(Priority::Bulk, choose).await?;
         let asked = ids.len();
         had_news |= has_news;
-        for name in holders() {
-            if !ids.is_empty() {
-                fetch(syncing, sync, &holder(name), ids.clone()).await;
-                ids = still_blank(sync, ids).await?;
-            }
-        }
+        ids = ask_in_turn(syncing, sync, holders().into_iter().map(holder).collect(), ids).await?;
         if lane == Lane::Matrix {
             ask_for_state(syncing, sync, entries).await?;
         }

@@ -165,6 +165,12 @@ impl<L: Log> Room<L> {
             .collect()
     }
 
+    /// The redactions that are unjudged, and the last `count` of those that were judged not to reach everybody.
+    pub fn doubtful_redactions(&self, count: usize) -> impl Iterator<Item = Position> {
+        let limited = self.dag.redactions.limited.iter().rev().take(count);
+        limited.map(|it| Position::of(it.0)).chain(self.unjudged_redactions())
+    }
+
     /// The redactions whose copies have come without a target, and that have none yet. `searched` is as above.
     pub fn unnamed_redactions(&self, searched: &mut usize) -> Vec<Position> {
         let Redactions { limited, targets, .. } = &self.dag.redactions;
@@ -233,7 +239,12 @@ impl<L: Log> Room<L> {
 
     /// The position of the first obeyed redaction that has erased this event.
     pub fn redaction_of(&self, event: &Pdu) -> Option<Position> {
-        let obeyed = self.dag.redactions.obeyed.get(&event.id()).filter(|_| !is_kept_whole(event));
+        self.redaction_reaching(event).filter(|_| !is_kept_whole(event))
+    }
+
+    /// The same, also for an event that is kept whole.
+    pub fn redaction_reaching(&self, event: &Pdu) -> Option<Position> {
+        let obeyed = self.dag.redactions.obeyed.get(&event.id());
         let mut obeyed = obeyed.into_iter().flatten().filter(|it| it.0 != Position::FIRST.event());
         obeyed.find(|it| self.dag.reaches(it, event.origin())).map(|it| Position::of(it.0))
     }

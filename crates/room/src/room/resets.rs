@@ -21,6 +21,8 @@ pub struct StateChange {
     pub removed: Vec<(Position, Option<Position>)>,
     /// Whether the later state has any entry changed to something other than a join.
     pub is_more_than_joins: bool,
+    /// Whether an entry other than a join has given way to one that does not follow it, or to none.
+    pub has_lost_non_join: bool,
 }
 
 impl<L: Log> Room<L> {
@@ -43,6 +45,8 @@ impl<L: Log> Room<L> {
                 old.filter(|&old| is_merged[1](Position::of(old)) && !descends(history, new, old));
             let membership = |event: Option<Event>| history.auth_fields_at(event?).membership();
             change.is_more_than_joins |= membership(new) != Some(Membership::Join);
+            change.has_lost_non_join |=
+                lost.is_some() && membership(lost) != Some(Membership::Join);
             let lifts_ban =
                 membership(lost) == Some(Membership::Ban) && membership(new) != membership(lost);
             match lost {

@@ -232,9 +232,8 @@ impl Resolved {
     }
 }
 
-/// The hash of the state at a place, and its number of entries. An assumed one is an error unless it
-/// was asked for.
-fn hash_at(room: &mut LiveRoom, place: &Located) -> Result<(Hash, u64), JobError> {
+/// Refuses a state that rests on an assumption, unless that was asked for.
+pub(super) fn require_taken(room: &mut LiveRoom, place: &Located) -> Result<(), JobError> {
     if !place.takes_assumed
         && let Some(answer) = answer_at(room, &place.at, false)?
     {
@@ -242,6 +241,12 @@ fn hash_at(room: &mut LiveRoom, place: &Located) -> Result<(Hash, u64), JobError
         let fields = present.as_object().into_iter().flatten();
         return Err(fields.fold(answer, |it, (name, value)| it.with(name, value.clone())).into());
     }
+    Ok(())
+}
+
+/// The hash of the state at a place, and its number of entries.
+fn hash_at(room: &mut LiveRoom, place: &Located) -> Result<(Hash, u64), JobError> {
+    require_taken(room, place)?;
     Ok(match room.assumed(&place.at, false)? {
         Some(assumed) => (assumed.state_hash, assumed.entries),
         None => room.finding(&place.at).map(|it| (it.state_hash, it.entries))?,

@@ -169,6 +169,10 @@ pub(super) struct Matches {
     entries: Vec<Outline>,
     /// The `skip` of the next page, or null after the last.
     next: Option<usize>,
+    /// Present if the state rests on an assumption.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    assumed: bool,
     /// Only in an answer about the present.
     #[serde(flatten)]
     #[schema(value_type = Present)]
@@ -216,9 +220,13 @@ pub(super) async fn search(
     Query(terms): Query<SearchQuery>,
 ) -> Result<Json<Matches>, MatrixError> {
     let Located { room, at, present, .. } = place.resolve(&server, &room_id).await?;
+    let events = at.events().to_vec();
+    let is_assumed =
+        move |room: &mut roomstate_node::LiveRoom| Ok(!room.sources_of(&events).is_empty());
+    let assumed = room.run(roomstate_node::Priority::Live, is_assumed).await?;
     let reader = LiveReader::begin(room).await?;
     let state = reader.run(move |room| Ok(room.state_at(&at)?)).await?;
-    Ok(Json(Matches { present, ..terms.search(&reader, state).await? }))
+    Ok(Json(Matches { present, assumed, ..terms.search(&reader, state).await? }))
 }
 
 fn bounded(limit: Option<usize>) -> usize {
@@ -244,6 +252,7 @@ impl SearchQuery {
             Ok(Matches {
                 entries,
                 next: (found.len() > limit).then(|| skip + limit),
+                assumed: false,
                 present: None,
             })
         });

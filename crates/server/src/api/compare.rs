@@ -87,9 +87,10 @@ pub(super) async fn state_ids(
 ) -> Result<impl IntoResponse, MatrixError> {
     let place = place.locate(&server, &room_id).await?;
     place.work_out().await?;
-    let at = place.at.clone();
+    let asked = place.clone();
     let list = move |room: &mut LiveRoom| {
-        let state = room.state_at(&at)?;
+        super::answer::require_taken(room, &asked)?;
+        let state = room.state_at(&asked.at)?;
         Ok(room.state_ids(state))
     };
     let ids = place.room.run(Priority::Bulk, list).await?;

@@ -147,7 +147,10 @@ pub(super) async fn change_to(
         None => server.replicas().save_records(None).await,
     };
     let copies = copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
-    Sent::of(&event, copies, room_state)
+    let label = super::rooms::label_of(server, room_id, &event).await?;
+    let mut sent = Sent::of(&event, copies, room_state)?;
+    sent.0.label = label;
+    Ok(sent)
 }
 
 /// Whether a request's transaction has made an event here, also in a membership that has ended.

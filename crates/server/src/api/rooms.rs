@@ -143,7 +143,7 @@ pub(super) struct Sent {
     #[serde(skip_serializing_if = "Option::is_none")]
     renewed: Option<Renewed>,
     #[serde(flatten)]
-    label: AssumedLabel,
+    pub label: AssumedLabel,
 }
 
 /// The rooms that this server holds
@@ -305,14 +305,19 @@ pub(super) async fn send_draft(
 ) -> Result<Json<Sent>, MatrixError> {
     let (event, copies, renewed) =
         send_event(server, room_id, draft, txn_id, renew_bans.unwrap_or(true)).await?;
-    let sources = match super::timeline::timeline_of(server, room_id) {
+    let label = label_of(server, room_id, &event).await?;
+    Ok(Json(Sent { renewed, label, ..Sent::of(&event, copies, Vec::new())?.0 }))
+}
+
+/// Whose word an event of ours rests on.
+pub(super) async fn label_of(
+    server: &Server,
+    room_id: &RoomId,
+    event: &Pdu,
+) -> Result<AssumedLabel, MatrixError> {
+    Ok(AssumedLabel::of(&match super::timeline::timeline_of(server, room_id) {
         Ok(timeline) => timeline.sources(vec![event.id()]).await?.concat(),
         Err(_) => Vec::new(),
-    };
-    Ok(Json(Sent {
-        renewed,
-        label: AssumedLabel::of(&sources),
-        ..Sent::of(&event, copies, Vec::new())?.0
     }))
 }
 

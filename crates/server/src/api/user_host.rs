@@ -95,6 +95,12 @@ impl roomstate_users::Host for UserHost {
         present.map(|outcome| Ok(outcome?)).boxed()
     }
 
+    fn fetch_lacking_content(&self, room: RoomHandle) -> BoxFuture<'static, ()> {
+        let fetch =
+            async move |server: Arc<Server>| Ok(server.sync().fetch_for_readers(&room).await?);
+        self.with_server(fetch).map(drop).boxed()
+    }
+
     fn invites(&self) -> BoxFuture<'static, Vec<Invite>> {
         let invites =
             self.with_server(async |server| Ok(server.matrix.invites_as_received().await));

@@ -39,6 +39,9 @@ pub(crate) struct Entry {
     pub stays: u32,
     /// When the last stay ended, if it has.
     pub left: Option<u64>,
+    /// When the stay before that ended.
+    #[serde(default)]
+    pub left_before: Option<u64>,
     /// Whether the user has ever sent a membership. It outlasts the room.
     pub has_acted: bool,
 }
@@ -98,6 +101,7 @@ impl Entry {
         }
         self.changed = serial;
         if self.membership() == Membership::Join {
+            self.left_before = self.left;
             (self.joined, self.stays, self.left) = (serial, self.stays.saturating_add(1), None);
         } else if before.0 == Membership::Join {
             self.left = Some(serial);

@@ -27,7 +27,7 @@ const RECENT_MARKS: usize = 16;
 
 /// What has happened to a room or a user.
 pub(crate) enum Change {
-    Measured { room_id: RoomId, extent: Extent, status: Status, own: OwnEntries },
+    Measured { room_id: RoomId, extent: Extent, status: Box<Status>, own: OwnEntries },
     Unavailable { room_id: RoomId, reason: String, is_skipped: bool },
     Unheard(Vec<RoomId>),
     Gone(RoomId),
@@ -212,12 +212,12 @@ impl Index {
         self.0.memory.read().latest_mark(room_id).cloned()
     }
 
-    /// A room's last mark at or before a serial, if that is still kept.
+    /// The last of a room's kept marks at or before a serial, and whether it surely was the latest then.
     pub async fn mark_at(
         &self,
         room_id: &RoomId,
         serial: u64,
-    ) -> Result<Option<Arc<Mark>>, JobError> {
+    ) -> Result<Option<(Arc<Mark>, bool)>, JobError> {
         let recent = self
             .0
             .memory
@@ -225,12 +225,15 @@ impl Index {
             .marks
             .get(room_id)
             .and_then(|marks| marks.iter().rfind(|it| it.serial <= serial).cloned());
-        if recent.is_some() {
-            return Ok(recent);
+        if let Some(recent) = recent {
+            return Ok(Some((recent, true)));
         }
-        let room_id = room_id.clone();
-        let stored = self.0.records.run(move |records| tables::mark_at(records, &room_id, serial));
-        Ok(stored.await?.map(Arc::new))
+        let key = room_id.clone();
+        let stored = self.0.records.run(move |records| tables::mark_at(records, &key, serial));
+        let (stored, latest) = (stored.await?, self.latest_mark(room_id).map_or(0, |it| it.number));
+        Ok(stored
+            .map(|it| (it.number + tables::ALL_KEPT > latest, it))
+            .map(|(is_exact, it)| (it.into(), is_exact)))
     }
 }
 

@@ -45,7 +45,7 @@ impl Step {
                 if memory.users_by_room.contains_key(&room_id)
                     || self.entries.keys().any(|key| key.1 == room_id)
                 {
-                    self.mark(memory, room_id, (extent, status, false));
+                    self.mark(memory, room_id, (extent, *status, false));
                 }
             }
             Change::Unavailable { room_id, reason, is_skipped } => {

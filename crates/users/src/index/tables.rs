@@ -2,6 +2,7 @@
 //! Losing them costs each user one `limited` answer.
 
 use std::io;
+use std::ops::Range;
 
 use roomstate_event::{RoomId, json};
 use roomstate_store::Database;
@@ -15,14 +16,18 @@ use crate::mark::Mark;
 const CLOCK_TABLE: &str = "stream clock";
 /// Each room's latest mark, by room ID.
 const LATEST_MARKS_TABLE: &str = "stream rooms";
-/// A ring of marks for each room, by room ID and slot. Each is `serial[8]`, big-endian, and its JSON.
+/// The [rings](RINGS) of marks of each room, by room ID and slot. Each is `serial[8]`, big-endian, and its JSON.
 const MARKS_TABLE: &str = "stream marks";
 /// Each [`Entry`], by a JSON pair of user and room ID.
 const ENTRIES_TABLE: &str = "stream users";
 
-/// A user whose token is older than this many of a room's marks gets that room anew.
-const MARKS_PER_ROOM: u64 = 1024;
-/// The same for a token that is older than this many restarts.
+/// Each ring's slots, and every how manieth of a room's marks it takes. So older marks are kept ever more thinly.
+const RINGS: [(Range<u64>, u64); 4] =
+    [(0..ALL_KEPT, 1), (ALL_KEPT..1280, 1 << 5), (1280..1536, 1 << 10), (1536..SLOTS, 1 << 15)];
+const SLOTS: u64 = 1792;
+/// Of so many of a room's newest marks, none is missing.
+pub(super) const ALL_KEPT: u64 = 1024;
+/// A user whose token is older than this many restarts gets all rooms anew.
 const MAX_RUNS: usize = 1024;
 
 /// The stream's serials, and the runs of the server that have used them.
@@ -89,12 +94,15 @@ pub(super) fn put_mark(
     mark: Option<&Mark>,
 ) -> io::Result<()> {
     let Some(mark) = mark else {
-        (0..MARKS_PER_ROOM).try_for_each(|it| records.delete(MARKS_TABLE, &slot(room_id, it)))?;
+        (0..SLOTS).try_for_each(|it| records.delete(MARKS_TABLE, &slot(room_id, it)))?;
         return records.delete(LATEST_MARKS_TABLE, room_id.as_bytes());
     };
     let json = serde_json::to_vec(mark)?;
     let row = [&mark.serial.to_be_bytes()[..], &json].concat();
-    records.put(MARKS_TABLE, &slot(room_id, mark.number % MARKS_PER_ROOM), &row)?;
+    for (slots, stride) in RINGS.into_iter().filter(|it| mark.number.is_multiple_of(it.1)) {
+        let index = slots.start + mark.number / stride % (slots.end - slots.start);
+        records.put(MARKS_TABLE, &slot(room_id, index), &row)?;
+    }
     records.put(LATEST_MARKS_TABLE, room_id.as_bytes(), &json)
 }
 
@@ -104,7 +112,7 @@ pub(super) fn mark_at(
     room_id: &RoomId,
     serial: u64,
 ) -> io::Result<Option<Mark>> {
-    let (first, end, mut best) = (slot(room_id, 0), slot(room_id, MARKS_PER_ROOM), Vec::new());
+    let (first, end, mut best) = (slot(room_id, 0), slot(room_id, SLOTS), Vec::new());
     records.each_in(MARKS_TABLE, &first[..]..&end[..], |key, row| {
         let is_early = row.first_chunk().is_some_and(|it| u64::from_be_bytes(*it) <= serial);
         if key.len() == first.len() && is_early && *row > *best {

@@ -80,6 +80,19 @@ impl Users {
         }
     }
 
+    /// Asks for the content that a joined user's room lacks, since a page would leave those messages out.
+    pub async fn fetch_lacking_content(&self, user: &str, room_id: &RoomId) {
+        let known = self.following().await.ok().and_then(|it| it.index.room_of(user, room_id));
+        let is_residents = self.host.member(room_id).is_none_or(|it| !it.is_in_charge());
+        if let Some(room) = self
+            .rooms
+            .get(room_id)
+            .filter(|_| is_residents && known.is_some_and(|it| it.is_joined()))
+        {
+            self.host.fetch_lacking_content(room).await;
+        }
+    }
+
     /// Waits until a user may have one more large answer made.
     pub async fn turn_of(&self, user: &str) -> Result<OwnedSemaphorePermit, JobError> {
         let turns = {

@@ -18,7 +18,7 @@ use crate::following::Following;
 use crate::host::{Status, reason_of};
 use crate::index::{Change, Index, Membership, UserRoom};
 use crate::mark::Mark;
-use crate::span::{Span, SpanOptions};
+use crate::span::{Known, Span, SpanOptions};
 use crate::token::StreamToken;
 use crate::view::member_key;
 use crate::visibility::seen_by;
@@ -206,16 +206,26 @@ impl Users {
             preview: Vec::new(),
             status: None,
         };
-        let earlier = match since.serial().filter(|&it| entry.was_joined_at(it)) {
+        let stayed = since.serial().filter(|&it| entry.was_joined_at(it));
+        // Whoever returns has the state of its last stay, or of its token if that is older.
+        let last_stay = since.serial().zip(entry.left_before).map(|(at, left)| at.min(left - 1));
+        let kept = match stayed.or(last_stay) {
             Some(serial) => index.mark_at(room_id, serial).await?,
             None => None,
         };
+        let earlier = kept.clone().filter(|it| it.1 && stayed.is_some()).map(|it| it.0);
         let known_status = earlier.as_ref().filter(|_| !options.whole_state).map(|it| &it.status);
         news.status = room.status().filter(|&it| known_status != Some(it)).cloned();
         let earlier = earlier.filter(|it| !it.is_skipped);
         let has_stayed =
             |serial| entry.stays > 1 || entry.has_been_joined() && entry.joined <= serial;
         let has_had_events = follows_loss || since.serial().is_some_and(has_stayed);
+        let known = match (&earlier, kept.filter(|it| !it.0.is_skipped)) {
+            (Some(earlier), _) => Known::Exactly(earlier.extent.clone()),
+            (None, Some((older, _))) => Known::AtLeast(older.extent.clone()),
+            (None, None) if has_had_events => Known::Something,
+            (None, None) => Known::Nothing,
+        };
         match (membership, mark.as_ref().filter(|it| !it.is_skipped)) {
             (Membership::Join, Some(mark)) => {
                 let source = self.sources.of(room_id)?;
@@ -235,11 +245,10 @@ impl Users {
                         if earlier.is_none() || options.whole_state {
                             source.require_in_reach().await?;
                         }
-                        let extents =
-                            (earlier.as_ref().map(|it| it.extent.clone()), mark.extent.clone());
-                        let mut span = Span::read(&source, extents, wishes, Some(user)).await?;
-                        span.is_limited |= earlier.is_none() && has_had_events;
-                        Arc::new(span)
+                        Arc::new(
+                            Span::read(&source, (known, mark.extent.clone()), wishes, Some(user))
+                                .await?,
+                        )
                     }
                 };
                 news.span = Some(span).filter(|it| !it.is_empty());
@@ -252,7 +261,7 @@ impl Users {
             _ if !is_new => return Ok(None),
             (_, Some(mark)) if entry.shown().1.is_some() => {
                 let has_news = Some(entry.left.unwrap_or_default()) > since.serial();
-                let marks = (earlier, mark.clone());
+                let marks = (known, mark.clone());
                 let mut span =
                     self.last_span(user, room_id, marks, has_news.then_some(wishes)).await?;
                 // An invite may have taken the place of the last stay's end.
@@ -277,11 +286,11 @@ impl Users {
         &self,
         user: &str,
         room_id: &RoomId,
-        (earlier, mark): (Option<Arc<Mark>>, Arc<Mark>),
+        (from, mark): (Known, Arc<Mark>),
         options: Option<(&SpanOptions, &Allowance)>,
     ) -> Result<Span, JobError> {
         let (source, name, latest) = (self.sources.of(room_id)?, user.to_owned(), mark.clone());
-        let (from, own_key) = (earlier.map(|it| it.extent.clone()), member_key(user));
+        let own_key = member_key(user);
         let seen = source
             .run(move |view| async move { seen_by(view, &latest.extent, &name).await }.boxed());
         let mut span = match seen.await?.zip(options) {
@@ -296,9 +305,8 @@ impl Users {
         {
             (own.is_in_force, own.redacted_because) =
                 (true, own.redacted_because.map(|it| it.redacted()));
-            let is_given = from.is_some_and(|it| {
-                it.fed.is_none() && mark.extent.fed.is_none() && own.position < it.end
-            });
+            let is_given = matches!(from, Known::Exactly(it) if it.fed.is_none() && own.position < it.end)
+                && mark.extent.fed.is_none();
             span.state.retain(|it| {
                 it.pdu.state_key() != Some(user) || it.pdu.event_type() != own.pdu.event_type()
             });

@@ -11,7 +11,7 @@ use roomstate_node::member::Member;
 use roomstate_room::Membership;
 
 use crate::extent::Extent;
-use crate::token::PageToken;
+use crate::token::{PageToken, Place};
 
 pub(super) type Result<T> = std::result::Result<T, JobError>;
 
@@ -44,6 +44,23 @@ pub(crate) enum Hole {
     Unstored,
     /// The room's policy server has not said whether they may be shown.
     Unanswered,
+}
+
+/// Where pages end.
+pub(crate) struct Goal {
+    pub place: Place,
+    /// What the room had there, if the place is one of the stream's.
+    pub extent: Option<Extent>,
+}
+
+/// How to go on after an earlier extent.
+pub(crate) struct Resumed {
+    /// That extent, or one in its place that fits.
+    pub from: Extent,
+    /// The positions before its end that are new all the same.
+    pub late: BTreeSet<usize>,
+    /// Whether events may be missing, or some of the late ones may have been given.
+    pub is_limited: bool,
 }
 
 /// Some of a state's entries.
@@ -92,14 +109,13 @@ pub(crate) trait View: Send {
     /// only ancestry can tell.
     async fn within(&mut self, extent: &Extent, ids: Vec<EventId>) -> Result<BTreeSet<EventId>>;
 
-    /// Where to go on after an earlier extent, which a `former` membership may have measured: an extent that
-    /// fits, and the positions before its end that are new all the same.
+    /// How to go on after an earlier extent, which a `former` membership may have measured.
     fn resume(
-        &self,
+        &mut self,
         from: &Extent,
         to: &Extent,
         former: Option<&Member>,
-    ) -> Option<(Extent, Vec<usize>)>;
+    ) -> Result<Option<Resumed>>;
 
     /// The events at some positions that are not rejected or soft-failed, oldest first, and why
     /// some that belong among them are missing.
@@ -110,13 +126,13 @@ pub(crate) trait View: Send {
     ) -> Result<(Vec<Found>, Option<Hole>)>;
 
     /// The same for the `count` events before a place and after `to`, newest first, and the place before
-    /// them if there are more.
+    /// them if there are more. It refuses rather than leave one out.
     async fn events_before(
         &mut self,
         extent: &Extent,
-        places: (&PageToken, Option<&PageToken>),
+        places: (&Place, Option<&Goal>),
         count: usize,
-    ) -> Result<(Vec<Found>, Option<PageToken>)>;
+    ) -> Result<(Vec<Found>, Option<Place>)>;
 
     /// The same for one event of an extent.
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>>;
@@ -124,13 +140,26 @@ pub(crate) trait View: Send {
     /// The sender of an event of an extent, even if that is not shown.
     async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>>;
 
-    /// A token that this view can use for the same place, which a `former` membership may have given.
-    fn adopt(
-        &self,
+    /// A place that this view can use, from which on it has all that follows one which a `former` membership may have given.
+    fn adopt(&self, extent: &Extent, place: &Place, former: Option<&Member>) -> Option<Place>;
+
+    /// Prepares to page back from a token to a goal, and returns the place before which all that lies.
+    fn turn_back(
+        &mut self,
         extent: &Extent,
-        token: PageToken,
+        (from, _to): (&PageToken, Option<&Goal>),
         former: Option<&Member>,
-    ) -> Option<PageToken>;
+    ) -> Result<Option<Place>> {
+        Ok(self.adopt(extent, &from.place, former))
+    }
+
+    /// Whether events that follow that token lie before a place.
+    fn has_passed_before(&self, _place: &Place) -> bool {
+        false
+    }
+
+    /// Whether a timeline would show the redaction at a position, which the room's policy server may have refused.
+    async fn is_approved(&mut self, position: usize) -> Result<bool>;
 
     /// Whether a redaction has erased its target.
     async fn is_obeyed(&mut self, redaction: &Found) -> Result<bool>;
@@ -152,13 +181,12 @@ pub(crate) trait View: Send {
     /// The entries that may differ between two extents, unless they are too many.
     async fn changed_keys(&mut self, from: &Extent, to: &Extent) -> Result<Option<Vec<Key>>>;
 
-    /// Up to `count` users who are joined or invited, unless the state has more than `most_entries`.
+    /// The users in the state, the earliest first, each with whether it is joined or invited. None if the state has more than `most_entries`.
     async fn some_members(
         &mut self,
         extent: &Extent,
-        count: usize,
         most_entries: u64,
-    ) -> Result<Option<Vec<String>>>;
+    ) -> Result<Option<Vec<(String, bool)>>>;
 
     fn slices(&mut self, extent: &Extent, part: Part) -> Result<Vec<Slice>>;
 
@@ -175,4 +203,10 @@ pub(crate) fn key_of(event: &Pdu) -> Option<Key> {
 
 pub(crate) fn member_key(user: &str) -> Key {
     (MEMBER.into(), user.into())
+}
+
+pub(crate) fn unanswered() -> JobError {
+    JobError::unavailable(
+        "the room's policy server has not said whether an event there may be shown",
+    )
 }

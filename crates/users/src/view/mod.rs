@@ -19,7 +19,9 @@ use roomstate_node::member::Member;
 use roomstate_node::policy::{Awaited, read_with_answers};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
-pub(crate) use self::facts::{Found, Hole, Key, Part, Slice, Step, View, key_of, member_key};
+pub(crate) use self::facts::{
+    Found, Goal, Hole, Key, Part, Resumed, Slice, Step, View, key_of, member_key, unanswered,
+};
 use self::member::MemberView;
 use self::proofs::Proofs;
 use self::resident::ResidentView;

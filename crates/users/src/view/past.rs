@@ -4,10 +4,10 @@ use roomstate_matrix::MEMBER;
 use roomstate_node::LiveRoom;
 use roomstate_room::{Membership, Position};
 
-/// A removal and its ancestors. The log before it also has other branches, which may follow another
+/// An event and its ancestors. The log before a removal also has other branches, which may follow another
 /// removal of the same user.
 pub(super) struct Past {
-    pub removal: Position,
+    pub last: Position,
     /// By distance from the removal, whether an event is among them.
     is_ancestor: Vec<bool>,
     /// For how many events, from the removal back, the parents have been noted.
@@ -24,22 +24,22 @@ impl Past {
             let own = own.rev().filter(|&it| room.verdict_at(it).is_ok());
             own.take_while(|&it| room.membership_at(it) != Some(Membership::Join)).collect()
         });
-        Self { removal, is_ancestor: vec![true], walked: 0, earlier }
+        Self { last: removal, is_ancestor: vec![true], walked: 0, earlier }
     }
 
     pub fn contains(&mut self, room: &LiveRoom, event: Position) -> bool {
-        if event >= self.removal {
-            return event == self.removal;
+        if event >= self.last {
+            return event == self.last;
         }
         if let Some(earlier) = &self.earlier {
             let pairs = Vec::from_iter(earlier.iter().map(|&it| [it, event]));
             return !room.precede(&pairs).contains(&true);
         }
-        let distance = self.removal - event;
+        let distance = self.last - event;
         while self.walked < distance.min(self.is_ancestor.len()) {
             if self.is_ancestor[self.walked] {
-                for parent in room.prev_events_at(self.removal.back(self.walked)) {
-                    let at = self.removal - parent;
+                for parent in room.prev_events_at(self.last.back(self.walked)) {
+                    let at = self.last - parent;
                     self.is_ancestor.resize(self.is_ancestor.len().max(at + 1), false);
                     self.is_ancestor[at] = true;
                 }

@@ -8,15 +8,15 @@ use async_trait::async_trait;
 use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_matrix::{MEMBER, Stripped, preview_for};
 use roomstate_node::member::{Ending, Member};
-use roomstate_node::timeline::{Judge, Token, fingerprint};
+use roomstate_node::timeline::{Judge, Token, fingerprint, judge_old};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::{Membership, Position, StateId};
 
-use super::facts::{Found, Hole, Key, Part, Result, Slice, Step, View};
+use super::facts::{Found, Goal, Hole, Key, Part, Result, Resumed, Slice, Step, View, unanswered};
 use super::past::Past;
 use crate::audience::{Audience, HISTORY_VISIBILITY};
-use crate::extent::Extent;
-use crate::token::PageToken;
+use crate::extent::{Extent, MAX_SEARCHED, MAX_WITHHELD};
+use crate::token::{PageToken, Place};
 
 /// Beyond this many changed entries, looking at the whole state costs no more.
 const MAX_CHANGED_ENTRIES: usize = 10_000;
@@ -30,11 +30,22 @@ pub(super) struct ResidentView<'a> {
     resolved: Option<(Vec<usize>, StateId)>,
     past: Option<Past>,
     judge: Judge,
+    /// The events that pages skip, because they follow the token at which those began.
+    passed: BTreeSet<usize>,
+    /// The events that pages give although they lie before their goal, because they were shown only later.
+    late: BTreeSet<usize>,
 }
 
 impl<'a> ResidentView<'a> {
     pub fn new(room: &'a mut LiveRoom) -> Self {
-        Self { room, resolved: None, past: None, judge: Judge::default() }
+        Self {
+            room,
+            resolved: None,
+            past: None,
+            judge: Judge::default(),
+            passed: BTreeSet::new(),
+            late: BTreeSet::new(),
+        }
     }
 
     fn state(&mut self, extent: &Extent) -> Result<StateId> {
@@ -57,7 +68,7 @@ impl<'a> ResidentView<'a> {
             return event.index() < extent.end;
         };
         let removal = Position::new(removal);
-        self.past.take_if(|it| it.removal != removal);
+        self.past.take_if(|it| it.last != removal);
         self.past.get_or_insert_with(|| Past::of(self.room, removal)).contains(self.room, event)
     }
 
@@ -66,12 +77,79 @@ impl<'a> ResidentView<'a> {
     }
 
     fn found(&mut self, pdu: Pdu, position: Position) -> Result<Found> {
-        let redaction = match self.room.redaction_of(&pdu) {
+        let redaction = match self.redaction_of(&pdu) {
             Some(at) => Some((self.room.event_at(at)?, at.index())),
             None => None,
         };
-        let lacks_content = self.room.lacks_content_at(position);
+        let (pdu, lacks_content) = (self.as_shown(pdu), self.room.lacks_content_at(position));
         Ok(Found { pdu, position: position.index(), redaction, lacks_content })
+    }
+
+    /// A client cannot do without the create event's content.
+    fn redaction_of(&self, event: &Pdu) -> Option<Position> {
+        self.room.redaction_reaching(event).filter(|_| !event.is_create())
+    }
+
+    /// The rules need some redacted events whole, and users do not.
+    fn as_shown(&self, event: Pdu) -> Pdu {
+        if event.is_whole() && self.redaction_of(&event).is_some() {
+            event.redacted()
+        } else {
+            event
+        }
+    }
+
+    fn is_obeyed_at(&mut self, redaction: Position) -> Result<bool> {
+        let target = self.room.target_at(redaction)?;
+        let target = target.map(|id| self.room.event(&id)).transpose()?.flatten();
+        Ok(target.is_some_and(|it| self.redaction_of(&it).is_some()))
+    }
+
+    /// Those of some earlier positions, and of some new ones, that a timeline leaves out for now.
+    fn withheld(&mut self, earlier: &[usize], new: Range<usize>) -> Result<Vec<usize>> {
+        // A longer span is limited anyway.
+        let new = new.start.max(new.end.saturating_sub(MAX_SEARCHED))..new.end;
+        let blanks = self.room.lacking_content_from(Position::new(new.start));
+        let suspects =
+            blanks.chain(self.room.doubtful_redactions(MAX_SEARCHED)).map(Position::index);
+        let suspects = suspects.filter(|it| new.contains(it)).chain(earlier.iter().copied());
+        let mut withheld = Vec::new();
+        for at in BTreeSet::from_iter(suspects.map(Position::new)) {
+            let is_withheld = self.room.key_at(at).is_none()
+                && (self.room.lacks_content_at(at)
+                    || self.room.event_at(at)?.event_type() == "m.room.redaction"
+                        && !self.is_obeyed_at(at)?);
+            withheld.extend(is_withheld.then_some(at.index()));
+        }
+        Ok(withheld.split_off(withheld.len().saturating_sub(MAX_WITHHELD)))
+    }
+
+    /// For a token from a timeline or a log with another order: a position before which all its events lie, and
+    /// those there that it has passed. In doubt an event is not among those, and so may be given twice.
+    fn passed_by(
+        &self,
+        token: &PageToken,
+        former: Option<&Member>,
+    ) -> Option<(usize, BTreeSet<usize>)> {
+        let anchor = token.anchor.and_then(|it| self.room.position(&it));
+        if let Place::Fed { position, epoch, .. } = token.place
+            && let Some((end, mut later)) = self.handed_over(former, epoch, position)
+        {
+            // What has filled a gap comes late in a timeline.
+            if let Some(mut past) = anchor.map(|it| Past::of(self.room, it)) {
+                later.retain(|&it| {
+                    it == past.last.index() || !past.contains(self.room, Position::new(it))
+                });
+            }
+            return Some((end, later.into_iter().collect()));
+        }
+        let mut passed = BTreeSet::from([anchor?.index()]);
+        for event in anchor?.until(self.room.end()) {
+            if self.room.prev_events_at(event).any(|it| passed.contains(&it.index())) {
+                passed.insert(event.index());
+            }
+        }
+        Some((self.room.len(), passed))
     }
 
     fn count(&self, extent: &mut Extent, entry: Option<Position>, step: i64) {
@@ -157,6 +235,7 @@ impl View for ResidentView<'_> {
         // The room may have grown since the heads were found.
         let end = heads.iter().map(|head| head + 1).fold(start, usize::max);
         let mut extent = Extent {
+            withheld: self.withheld(earlier.map_or(&[], |it| &it.withheld), start..end)?,
             is_narrowed: earlier.is_some_and(|it| it.is_narrowed),
             print: fingerprint(self.room, Position::new(end)),
             made_whole: self.room.made_whole(0).len(),
@@ -193,7 +272,7 @@ impl View for ResidentView<'_> {
             invited: 0,
             ends_at_heads: true,
             fed: None,
-            ..*extent
+            ..extent.clone()
         })
     }
 
@@ -204,27 +283,38 @@ impl View for ResidentView<'_> {
     }
 
     fn resume(
-        &self,
+        &mut self,
         from: &Extent,
         to: &Extent,
         former: Option<&Member>,
-    ) -> Option<(Extent, Vec<usize>)> {
+    ) -> Result<Option<Resumed>> {
         let Some(fed) = &from.fed else {
-            let late = || {
-                self.late_events(from, to).into_iter().filter(|&it| self.room.key_at(it).is_none())
-            };
-            return self.fits(from).then(|| (from.clone(), late().map(Position::index).collect()));
+            if !self.fits(from) {
+                return Ok(None);
+            }
+            let (states, end) =
+                ([self.state(from)?, self.state(to)?], Position::new(from.end.min(to.end)));
+            let unhidden = self.room.present().unhidden(states, end);
+            let whole =
+                self.late_events(from, to).into_iter().filter(|&it| self.room.key_at(it).is_none());
+            let is_limited = !unhidden.is_empty();
+            let late =
+                whole.chain(unhidden).map(Position::index).chain(from.released_by(to)).collect();
+            return Ok(Some(Resumed { from: from.clone(), late, is_limited }));
         };
-        let (end, mut unseen) =
-            self.handed_over(former, from.print, from.end).filter(|_| !fed.has_gap)?;
-        unseen.retain(|&it| it < end.min(to.end));
+        let handed_over = self.handed_over(former, from.print, from.end).filter(|_| !fed.has_gap);
         let heads = fed.pending_join.map_or_else(|| fed.heads.clone(), |join| vec![join]);
-        let heads = heads.iter().map(|id| self.room.position(id).map(Position::index));
-        let print = fingerprint(self.room, Position::new(end));
-        Some((
-            Extent { end, print, heads: heads.collect::<Option<_>>()?, fed: None, ..*to },
-            unseen,
-        ))
+        let heads: Option<_> =
+            heads.iter().map(|id| self.room.position(id).map(Position::index)).collect();
+        Ok(handed_over.zip(heads).map(|((end, unseen), heads)| {
+            let print = fingerprint(self.room, Position::new(end));
+            let late = unseen.into_iter().filter(|&it| it < end.min(to.end)).collect();
+            Resumed {
+                from: Extent { end, print, heads, fed: None, ..to.clone() },
+                late,
+                is_limited: false,
+            }
+        }))
     }
 
     async fn events(
@@ -243,7 +333,8 @@ impl View for ResidentView<'_> {
                 continue;
             }
             let mut found = self.found(event.pdu, position)?;
-            found.lacks_content |= late.contains(&position);
+            found.lacks_content |=
+                late.contains(&position) || extent.withheld.contains(&position.index());
             shown.push(found);
         }
         Ok((shown, lacks_answers.then_some(Hole::Unanswered)))
@@ -252,21 +343,34 @@ impl View for ResidentView<'_> {
     async fn events_before(
         &mut self,
         extent: &Extent,
-        (from, to): (&PageToken, Option<&PageToken>),
+        (from, to): (&Place, Option<&Goal>),
         count: usize,
-    ) -> Result<(Vec<Found>, Option<PageToken>)> {
-        let end = from.position().unwrap_or_default();
-        let goal = to.and_then(PageToken::position).unwrap_or_default().min(end);
-        let start = goal.max(end.saturating_sub(count));
-        let (mut events, _) = self.events(extent, start..end).await?;
+    ) -> Result<(Vec<Found>, Option<Place>)> {
+        let goal = to.and_then(|it| it.place.position()).unwrap_or_default();
+        let from = from.position().unwrap_or_default();
+        let (start, end) = match (goal..from).rfind(|it| !self.passed.contains(it)) {
+            Some(last) => (goal.max((last + 1).saturating_sub(count)), last + 1),
+            None => match self.late.range(..from.min(goal)).next_back() {
+                Some(&late) => (late, late + 1),
+                None => return Ok((Vec::new(), None)),
+            },
+        };
+        let (mut events, None) = self.events(extent, start..end).await? else {
+            return Err(unanswered());
+        };
+        events.retain(|it| !self.passed.contains(&it.position));
         events.reverse();
-        Ok((events, (start > goal).then(|| extent.token(start))))
+        let has_more = start > goal || self.late.first().is_some_and(|&it| it < start);
+        Ok((events, has_more.then(|| extent.token(start))))
     }
 
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
-        let at = self.room.position(&id).map(Position::index).filter(|&it| it < extent.end);
-        let Some(at) = at else { return Ok(None) };
-        Ok(self.events(extent, at..at + 1).await?.0.pop())
+        let at = self.room.position(&id).filter(|&it| self.has(extent, it));
+        let Some(at) = at.map(Position::index) else { return Ok(None) };
+        let (mut events, None) = self.events(extent, at..at + 1).await? else {
+            return Err(unanswered());
+        };
+        Ok(events.pop())
     }
 
     async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>> {
@@ -274,21 +378,14 @@ impl View for ResidentView<'_> {
         Ok(at.map(|it| self.room.sender_at(it).into()))
     }
 
-    fn adopt(
-        &self,
-        extent: &Extent,
-        token: PageToken,
-        former: Option<&Member>,
-    ) -> Option<PageToken> {
-        let position = match token {
-            PageToken::Log { position, end, print } if end == 0 || self.has_log(end, print) => {
-                position
-            }
-            PageToken::Fed { position, epoch, .. } => {
+    fn adopt(&self, extent: &Extent, place: &Place, former: Option<&Member>) -> Option<Place> {
+        let position = match *place {
+            Place::Log { position, end, print } if end == 0 || self.has_log(end, print) => position,
+            Place::Fed { position, epoch, .. } => {
                 let (end, later) = self.handed_over(former, epoch, position)?;
                 later.first().copied().unwrap_or(end)
             }
-            PageToken::Old(Token::Below(links)) => {
+            Place::Old(Token::Below(ref links)) => {
                 links.iter().filter_map(|it| self.room.position(&it.id)).max()?.index() + 1
             }
             _ => return None,
@@ -296,10 +393,37 @@ impl View for ResidentView<'_> {
         Some(extent.token(position.min(extent.end)))
     }
 
+    fn turn_back(
+        &mut self,
+        extent: &Extent,
+        (from, to): (&PageToken, Option<&Goal>),
+        former: Option<&Member>,
+    ) -> Result<Option<Place>> {
+        if let Some(earlier) = to.and_then(|it| it.extent.as_ref()) {
+            self.late = self.resume(earlier, extent, former)?.map(|it| it.late).unwrap_or_default();
+        }
+        let same = self
+            .adopt(extent, &from.place, former)
+            .filter(|_| !matches!(from.place, Place::Fed { .. }));
+        if same.is_some() {
+            return Ok(same);
+        }
+        let Some((end, passed)) = self.passed_by(from, former) else { return Ok(None) };
+        self.passed = passed;
+        let resumed = from.resumed.as_ref().and_then(|it| self.adopt(extent, it, former));
+        Ok(resumed.or_else(|| Some(extent.token(end.min(extent.end)))))
+    }
+
+    fn has_passed_before(&self, place: &Place) -> bool {
+        self.passed.first().is_some_and(|&it| Some(it) < place.position())
+    }
+
+    async fn is_approved(&mut self, position: usize) -> Result<bool> {
+        Ok(judge_old(self.room, [Position::new(position)])?.0.iter().any(|it| it.is_shown))
+    }
+
     async fn is_obeyed(&mut self, redaction: &Found) -> Result<bool> {
-        let target = self.room.target_at(Position::new(redaction.position))?;
-        let target = target.map(|id| self.room.event(&id)).transpose()?.flatten();
-        Ok(target.is_some_and(|it| self.room.is_erased(&it)))
+        self.is_obeyed_at(Position::new(redaction.position))
     }
 
     fn is_outlier(&self, id: &EventId) -> bool {
@@ -317,7 +441,7 @@ impl View for ResidentView<'_> {
                 let before = self.room.state_before(&id)?;
                 self.entry(before, &event_type, &key)
             };
-            Ok(entry.map(|it| self.room.event_at(it)).transpose()?)
+            Ok(entry.map(|it| self.room.event_at(it)).transpose()?.map(|it| self.as_shown(it)))
         };
         wanted.into_iter().map(find).collect()
     }
@@ -357,18 +481,18 @@ impl View for ResidentView<'_> {
     async fn some_members(
         &mut self,
         extent: &Extent,
-        count: usize,
         most_entries: u64,
-    ) -> Result<Option<Vec<String>>> {
+    ) -> Result<Option<Vec<(String, bool)>>> {
         let (state, room) = (self.state(extent)?, &mut *self.room);
         if room.entries(state) > most_entries {
             return Ok(None);
         }
         let entries = room.state_ids(state).into_iter().filter_map(|id| room.position(&id));
-        let members = BTreeSet::from_iter(entries.filter(|&it| {
-            matches!(room.membership_at(it), Some(Membership::Join | Membership::Invite))
-        }));
-        Ok(members.into_iter().take(count).map(|it| Some(room.key_at(it)?.1.into())).collect())
+        let member = |it| {
+            let is_in = matches!(room.membership_at(it)?, Membership::Join | Membership::Invite);
+            Some((room.key_at(it)?.1.into(), is_in))
+        };
+        Ok(Some(BTreeSet::from_iter(entries).into_iter().filter_map(member).collect()))
     }
 
     fn slices(&mut self, extent: &Extent, part: Part) -> Result<Vec<Slice>> {

@@ -123,7 +123,7 @@ fn a_client_ends_with_the_state_that_a_merge_has_left() {
     for (events, topic) in [
         (winner, json!({"topic": "later"})),
         (loser, json!({"topic": "later"})),
-        (demotion, json!({})),
+        (demotion, json!({"topic": ""})),
     ] {
         scene.residents[0].save(&events);
         ok(ada.get(&in_room(room_id, "state")));

@@ -176,6 +176,7 @@ impl RoomHandle {
             waiting: 0,
             postponed: 0,
             made_whole: note.as_ref().map_or(0, |it| it.made_whole),
+            erasures: 0,
             non_joins: 0,
             turns_taken: 0,
             wants_dummy_event: false,

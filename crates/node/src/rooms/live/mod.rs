@@ -317,6 +317,7 @@ impl LiveRoom {
             skipped: self.skipped().len(),
             postponed: self.postponed().len(),
             made_whole: self.made_whole(0).len(),
+            erasures: self.erasures(),
             has_assumptions: self.has_assumed_events(),
             may_have_policy: self.may_have_policy(),
             turns_taken: self.door.turns_taken,

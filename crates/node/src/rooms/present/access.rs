@@ -78,13 +78,21 @@ impl Present<'_> {
         verdict.map(|()| found).map_err(JobError::forbidden)
     }
 
+    /// Whether an event would pass the check if only these restrictions were in force.
+    pub(super) fn passes_under(
+        &mut self,
+        restrictions: &roomstate_room::Restrictions,
+        event: &Pdu,
+    ) -> Result<bool, JobError> {
+        let (view, room) = self.view()?;
+        let found = EntrySearch::of(view, room, event)?;
+        Ok(room.check_twice(view.state, restrictions, &found, event).is_ok())
+    }
+
     /// Whether the replayed state alone allows an event. It has the unbans that are not merged.
     pub(super) fn passes_replayed(&mut self, event: &Pdu) -> Result<bool, JobError> {
         let (view, room) = self.view()?;
-        let mut search =
-            EntrySearch { view, room, supplied: &[], seen: HashSet::new(), found: Vec::new() };
-        search.search(event)?;
-        let found = search.found;
+        let found = EntrySearch::of(view, room, event)?;
         Ok(room.check_replayed(view.state, &view.restrictions, &found, event).is_ok())
     }
 
@@ -523,6 +531,23 @@ struct EntrySearch<'a> {
 }
 
 impl EntrySearch<'_> {
+    fn of(view: &View, room: &mut Room<Database>, event: &Pdu) -> Result<Vec<Pdu>, JobError> {
+        let mut search =
+            EntrySearch { view, room, supplied: &[], seen: HashSet::new(), found: Vec::new() };
+        search.search(event).map(|()| search.found)
+    }
+
+    /// Whether a restriction in force has replaced a membership. Put on top of that, it would pass for a new one.
+    fn is_replaced(&self, membership: Position) -> bool {
+        let (room, restrictions) = (&*self.room, self.view.restrictions.events().iter());
+        let mut later = restrictions
+            .filter(|&&it| it > membership && room.key_at(it) == room.key_at(membership));
+        later.any(|&it| {
+            room.effect_at(it) == roomstate_protocol::parents::Effect::Restricts
+                && room.line(it).find(|&it| it <= membership) == Some(membership)
+        })
+    }
+
     /// Adds the entries that `event` rests on. The recursion is at most [`MAX_UNMERGED_ENTRIES`]
     /// deep.
     fn search(&mut self, event: &Pdu) -> Result<(), JobError> {
@@ -542,6 +567,7 @@ impl EntrySearch<'_> {
     fn unmerged_entry_into_room(&mut self, id: &EventId) -> Result<Option<Pdu>, JobError> {
         let event = match self.room.position(id) {
             Some(at) if self.view.merged.contains(at) || self.room.verdict_at(at).is_err() => None,
+            Some(at) if self.is_replaced(at) => None,
             Some(at) => Some(self.room.event_at(at)?),
             None if self.room.is_waiting(id) => self.room.event(id)?,
             None => self.supplied.iter().find(|event| event.id() == *id).cloned(),

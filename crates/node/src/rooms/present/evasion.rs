@@ -31,7 +31,10 @@ impl Present<'_> {
             // A message may rest on a join that is not merged yet.
             if !forbidding.is_empty() && (event.state_key().is_some() || self.check(event).is_err())
             {
-                forbidden.extend(forbidding.into_iter().map(|entry| [position, entry]));
+                let has_entered = event.state_key().is_none() && self.precedes_closing(event)?;
+                let counts = |&it: &Position| !has_entered || self.room.membership_at(it).is_none();
+                forbidden
+                    .extend(forbidding.into_iter().filter(counts).map(|entry| [position, entry]));
             }
         }
         let shown = |&[event, _]: &[Position; 2]| (self.room.id_at(event), true);
@@ -40,7 +43,9 @@ impl Present<'_> {
         for [position, entry] in self.as_before_gaps(forbidden)? {
             pairs.push([position, self.true_removal(entry)?]);
             if let Entry::Vacant(unknown) = kicks.entry(entry) {
-                unknown.insert(self.kicks_passed_over(entry)?);
+                unknown.insert(
+                    [self.kicks_passed_over(entry)?, self.bans_passed_over(entry)?].concat(),
+                );
             }
             pairs.extend(kicks[&entry].iter().map(|&kick| [position, kick]));
         }
@@ -48,6 +53,25 @@ impl Present<'_> {
             *is_shown.entry(self.room.id_at(*event)).or_insert(true) &= precedes;
         }
         Ok(is_shown)
+    }
+
+    /// Whether a message's unmerged join fails only under a join rule that descends from that message.
+    pub fn precedes_closing(&mut self, message: &Pdu) -> Result<bool, JobError> {
+        let (view, room) = self.view()?;
+        let Some(position) = room.position(&message.id()) else { return Ok(false) };
+        let restrictions = view.restrictions.events().iter().copied();
+        let rules =
+            restrictions.clone().filter(|&it| room.key_at(it) == Some(("m.room.join_rules", "")));
+        let pairs = Vec::from_iter(rules.map(|it| [position, it]));
+        let later =
+            pairs.iter().zip(room.precede(&pairs)).filter(|it| it.1).map(|([_, rule], _)| *rule);
+        let later = Vec::from_iter(later);
+        if later.is_empty() {
+            return Ok(false);
+        }
+        let others = Vec::from_iter(restrictions.filter(|it| !later.contains(it)));
+        let others = room.replay(view.state, &others, |it| view.merged.contains(it));
+        self.passes_under(&others, message)
     }
 
     /// Takes pairs of an event and an entry that forbids it. An entry from within a gap has no known ancestors,
@@ -110,11 +134,31 @@ impl Present<'_> {
     ///
     /// Witnesses must agree on them, so the order of arrival has no say.
     pub(crate) fn kicks_passed_over(&mut self, entry: Position) -> Result<Vec<Position>, JobError> {
+        let kicks = self.kicks_outside_line(entry);
+        self.passed_over(entry, kicks)
+    }
+
+    /// The same for bans, which give way to a concurrent ban.
+    fn bans_passed_over(&mut self, entry: Position) -> Result<Vec<Position>, JobError> {
+        let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
+        let all = self.memory.revived_joins.restrictions_of(room, user).iter().copied();
+        let bans = Vec::from_iter(all.filter(|&it| {
+            room.membership_at(it) == Some(Membership::Ban) && !room.is_outlier_at(it)
+        }));
+        let bans = self.outside_line(entry, bans);
+        self.passed_over(entry, bans)
+    }
+
+    fn passed_over(
+        &mut self,
+        entry: Position,
+        mut kicks: Vec<Position>,
+    ) -> Result<Vec<Position>, JobError> {
         let is_out = |it| it != Membership::Join;
         let Some(removal) = self.room.first_membership(entry, is_out) else {
             return Ok(Vec::new());
         };
-        let (mut kicks, room) = (self.kicks_outside_line(entry), &*self.room);
+        let room = &*self.room;
         // The kick of an earlier join says nothing about the one that `removal` has ended.
         let join_ended_by = |event| {
             let last_join = room.replaced_at(room.first_membership(event, is_out)?)?;

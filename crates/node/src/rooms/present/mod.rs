@@ -17,6 +17,7 @@ mod losses;
 mod overruled;
 mod removal;
 mod revived_joins;
+mod unhidden;
 mod withdrawn;
 
 use std::collections::{BTreeMap, HashMap};

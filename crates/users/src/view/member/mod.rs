@@ -1,37 +1,37 @@
 //! The view of a room of which this server is a member: its own timeline, and what residents prove.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+mod pages;
+
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_certificate::{At, Hash, Link, chunk};
+use roomstate_certificate::{At, Hash, chunk};
 use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_matrix::{MEMBER, Stripped, preview_on_member};
 use roomstate_node::JobError;
 use roomstate_node::member::{Member, MemberError, Snapshot, StoredEvent};
 use roomstate_node::rooms::membership_of;
-use roomstate_node::timeline::{Timeline, Token};
 use roomstate_protocol::Timers;
 use roomstate_room::Membership;
 use tokio::time::timeout;
 
-use super::facts::{Found, Hole, Key, Part, Result, Slice, Step, View, key_of, member_key};
+use super::facts::{
+    Found, Goal, Hole, Key, Part, Result, Resumed, Slice, Step, View, key_of, member_key,
+    unanswered,
+};
 use super::proofs::Proofs;
-use crate::extent::{Extent, FedState};
-use crate::token::PageToken;
+use crate::extent::{Extent, FedState, MAX_SEARCHED, MAX_WITHHELD};
+use crate::token::Place;
 
-/// Each changed entry costs a proof, so beyond this many a user gets the state anew.
-const MAX_CHANGED_ENTRIES: usize = 1024;
 /// How many memberships of one user are followed back in search of a join.
 const MAX_MEMBERSHIPS: usize = 32;
 const KEYS_PER_SLICE: usize = 32;
 const STATES_ASKED_AT_ONCE: usize = 8;
 /// How many of the timeline's events are read at once.
 const STORED_AT_ONCE: usize = 256;
-/// Scrolling back begins at the branches that the timeline has within this many of the feed's events before the place.
-const SEARCHED_FOR_BRANCHES: usize = 256;
 
 pub(super) struct MemberView<'a> {
     member: &'a Member,
@@ -164,35 +164,41 @@ impl<'a> MemberView<'a> {
         self.found(events.into_iter().map(|(event, at)| (event.pdu, at)).collect()).await
     }
 
-    /// The newest events on each branch, once those at some positions are taken away.
-    async fn branches_before(&mut self, extent: &Extent, given: Range<usize>) -> Result<Vec<Link>> {
-        let (fed, _, _) = state_of(extent)?;
-        let (mut links, mut passed) = (BTreeSet::new(), HashSet::new());
-        let (oldest, mut end) = (self.first_position(), given.end);
-        let mut searched = 0;
-        while end > oldest && searched < SEARCHED_FOR_BRANCHES {
-            let start = end.saturating_sub(STORED_AT_ONCE);
-            for StoredEvent { position, event, is_backfilled } in self.stored(start..end).await? {
-                let (own, parents) = ([event.record.link()], &event.record.prev[..]);
-                // The stream has left out what filled a gap, and no later event need cite that.
-                let is_given = given.contains(&(position as usize)) && !is_backfilled;
-                let [wanted, unwanted] = if is_given { [parents, &own] } else { [&own, parents] };
-                links.extend(wanted.iter().copied());
-                passed.extend(unwanted.iter().map(|it| it.id));
-                searched += usize::from(!is_given && !is_backfilled);
-            }
-            end = start;
+    /// Those of some earlier positions, and of some new ones, whose messages still lack their content.
+    async fn withheld(&self, earlier: &[usize], new: Range<usize>) -> Result<Vec<usize>> {
+        let mut stored = Vec::new();
+        for &position in earlier {
+            stored.extend(self.stored(position..position + 1).await?);
         }
-        links.retain(|it: &Link| !passed.contains(&it.id));
-        if links.is_empty() || given.end == extent.end {
-            for &head in &fed.heads {
-                if !passed.contains(&head) {
-                    links.insert(self.member.event(head).await?.record.link());
-                }
+        // A longer span is limited anyway.
+        stored.extend(
+            self.stored(new.start.max(new.end.saturating_sub(MAX_SEARCHED))..new.end).await?,
+        );
+        stored.retain(|StoredEvent { event, .. }| {
+            event.is_shown && !event.pdu.is_whole() && event.pdu.state_key().is_none()
+        });
+        let blanks = stored.into_iter().map(|it| (it.event.pdu, it.position as usize)).collect();
+        let blanks = self.found(blanks).await?.into_iter().filter(|it| it.lacks_content);
+        let mut positions = Vec::from_iter(blanks.map(|it| it.position));
+        Ok(positions.split_off(positions.len().saturating_sub(MAX_WITHHELD)))
+    }
+
+    /// Whether some events cite one that has filled a gap only after an extent's end.
+    async fn cite_later(&self, extent: &Extent, events: &[Found]) -> Result<bool> {
+        let mut cited =
+            BTreeSet::from_iter(events.iter().flat_map(|it| it.pdu.prev_events()).copied());
+        events.iter().for_each(|it| _ = cited.remove(&it.pdu.id()));
+        for id in cited {
+            if self
+                .member
+                .stored_event(id)
+                .await?
+                .is_some_and(|it| it.position as usize >= extent.end)
+            {
+                return Ok(true);
             }
         }
-        let within = self.within(extent, links.iter().map(|it| it.id).collect()).await?;
-        Ok(links.into_iter().filter(|it| within.contains(&it.id)).collect())
+        Ok(false)
     }
 
     /// An event of an extent, with its position.
@@ -202,11 +208,9 @@ impl<'a> MemberView<'a> {
             Some(it) if (it.position as usize) < extent.end => {
                 Some((it.event, it.position as usize))
             }
-            _ => match self.member.event(id).await {
-                Err(MemberError::UnknownEvent) => None,
-                Ok(_) if self.member.ancestors_among(&[id], heads).await?.is_empty() => None,
-                event => Some((event?, 0)),
-            },
+            // Witnesses answer this at once, and would wait for an event that they are asked to sign.
+            _ if self.member.ancestors_among(&[id], heads).await?.is_empty() => None,
+            _ => Some((self.member.event(id).await?, 0)),
         })
     }
 
@@ -270,6 +274,9 @@ impl View for MemberView<'_> {
         };
         let fed = Some(fed.into());
         let mut extent = Extent { end, print: epoch, is_narrowed: true, fed, ..Extent::default() };
+        if let Some(earlier) = earlier {
+            extent.withheld = self.withheld(&earlier.withheld, earlier.end..end).await?;
+        }
         // Our users may have been in the room since before the timeline.
         if (has_holes || before.is_none())
             && let Some(own) = self.own_users(&extent).await
@@ -302,12 +309,17 @@ impl View for MemberView<'_> {
     }
 
     fn resume(
-        &self,
+        &mut self,
         from: &Extent,
-        _: &Extent,
+        to: &Extent,
         _: Option<&Member>,
-    ) -> Option<(Extent, Vec<usize>)> {
-        self.fits(from).then(|| (from.clone(), Vec::new()))
+    ) -> Result<Option<Resumed>> {
+        let is_limited = state_of(to)?.0.has_gap && from.end < to.end;
+        Ok(self.fits(from).then(|| Resumed {
+            from: from.clone(),
+            late: from.released_by(to).collect(),
+            is_limited,
+        }))
     }
 
     async fn events(
@@ -322,44 +334,27 @@ impl View for MemberView<'_> {
         let mut events = Vec::from_iter(in_order.map(|it| (it.event, it.position as usize)));
         let judging = self.member.hide_unapproved(events.iter_mut().map(|it| &mut it.0).collect());
         let unanswered = judging.await?.then_some(Hole::Unanswered);
-        let hole = (events.len() < count).then_some(Hole::Unstored).or(unanswered);
-        Ok((self.shown(extent, events).await?, hole))
+        let (has_fewer, mut shown) = (events.len() < count, self.shown(extent, events).await?);
+        shown.iter_mut().for_each(|it| it.lacks_content |= extent.withheld.contains(&it.position));
+        let lacks_some =
+            has_fewer || extent.ends_at_heads && self.cite_later(extent, &shown).await?;
+        Ok((shown, lacks_some.then_some(Hole::Unstored).or(unanswered)))
     }
 
     async fn events_before(
         &mut self,
         extent: &Extent,
-        (from, to): (&PageToken, Option<&PageToken>),
+        places: (&Place, Option<&Goal>),
         count: usize,
-    ) -> Result<(Vec<Found>, Option<PageToken>)> {
-        let from = match from {
-            PageToken::Old(token) => token.clone(),
-            &PageToken::Fed { position, end, .. } => {
-                Token::Below(self.branches_before(extent, position..end).await?)
-            }
-            _ => return Ok((Vec::new(), None)),
-        };
-        let mut page = Timeline::Member(self.member.clone()).backward(Some(from), count).await?;
-        let mut events = Vec::new();
-        for event in page.events {
-            let stored = self.member.stored_event(event.record.id).await?;
-            let position = stored.map(|it| it.position as usize);
-            let is_beyond = match to {
-                Some(PageToken::Old(Token::Below(links))) => links.contains(&event.record.link()),
-                to => position < to.and_then(PageToken::position),
-            };
-            if is_beyond {
-                page.next = None;
-                break;
-            }
-            events.push((event, position.unwrap_or_default()));
-        }
-        Ok((self.shown(extent, events).await?, page.next.map(PageToken::Old)))
+    ) -> Result<(Vec<Found>, Option<Place>)> {
+        self.page(extent, places, count).await
     }
 
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
         let mut event = self.sealed(extent, id).await?;
-        self.member.hide_unapproved(event.iter_mut().map(|it| &mut it.0).collect()).await?;
+        if self.member.hide_unapproved(event.iter_mut().map(|it| &mut it.0).collect()).await? {
+            return Err(unanswered());
+        }
         Ok(self.shown(extent, Vec::from_iter(event)).await?.pop())
     }
 
@@ -367,15 +362,21 @@ impl View for MemberView<'_> {
         Ok(self.sealed(extent, id).await?.map(|it| it.0.pdu.sender().into()))
     }
 
-    fn adopt(&self, extent: &Extent, token: PageToken, _: Option<&Member>) -> Option<PageToken> {
-        match token {
-            PageToken::Fed { position, end, epoch } if self.member.has_had(epoch, end as u64) => {
+    fn adopt(&self, extent: &Extent, place: &Place, _: Option<&Member>) -> Option<Place> {
+        match *place {
+            Place::Fed { position, end, epoch } if self.member.has_had(epoch, end as u64) => {
                 let [position, end] = [position, end].map(|it| it.min(extent.end));
-                Some(PageToken::Fed { position, end, epoch })
+                Some(Place::Fed { position, end, epoch })
             }
-            PageToken::Log { position: 0, end: 0, .. } | PageToken::Old(_) => Some(token),
+            Place::Log { position: 0, end: 0, .. } | Place::Old(_) => Some(place.clone()),
             _ => None,
         }
+    }
+
+    async fn is_approved(&mut self, position: usize) -> Result<bool> {
+        let mut stored = self.stored(position..position + 1).await?;
+        self.member.hide_unapproved(stored.iter_mut().map(|it| &mut it.event).collect()).await?;
+        Ok(stored.iter().any(|it| it.event.is_shown))
     }
 
     async fn is_obeyed(&mut self, redaction: &Found) -> Result<bool> {
@@ -426,34 +427,28 @@ impl View for MemberView<'_> {
     }
 
     async fn changed_keys(&mut self, from: &Extent, to: &Extent) -> Result<Option<Vec<Key>>> {
-        let (before, after) = (state_of(from)?.0, state_of(to)?.0);
-        if before.state_hash == after.state_hash {
+        let ((_, earlier, before), (_, later, after)) = (state_of(from)?, state_of(to)?);
+        if before == after {
             return Ok(Some(Vec::new()));
         }
-        let Some(named) = self.member.changed_keys(&before.heads, &after.heads).await? else {
-            return Ok(None);
-        };
-        // Nothing proves that list, so it can add to what the timeline shows, and take nothing away.
-        let (mut keys, _) = self.keys_at(from.end..to.end, |_| true).await?;
-        keys.extend(named);
-        Ok((keys.len() <= MAX_CHANGED_ENTRIES).then(|| keys.into_iter().collect()))
+        let (known, _) = self.keys_at(from.end..to.end, |_| true).await?;
+        Ok(self.member.changed_keys([(&earlier, before), (&later, after)], known).await?)
     }
 
     async fn some_members(
         &mut self,
         extent: &Extent,
-        count: usize,
         most_entries: u64,
-    ) -> Result<Option<Vec<String>>> {
+    ) -> Result<Option<Vec<(String, bool)>>> {
         let entries = state_of(extent)?.0.entries;
         let Some(range) = chunk::Range::cover(entries).pop().filter(|_| entries <= most_entries)
         else {
             return Ok(None);
         };
         let Some(mut events) = self.range(extent, range).await? else { return Ok(None) };
-        events.retain(|it| matches!(membership_of(it).as_deref(), Some("join" | "invite")));
+        let is_in = |it| matches!(membership_of(it).as_deref(), Some("join" | "invite"));
         events.sort_by_key(Pdu::depth);
-        Ok(events.iter().take(count).map(|it| it.state_key().map(Into::into)).collect())
+        Ok(events.iter().map(|it| Some((it.state_key()?.into(), is_in(it)))).collect())
     }
 
     fn slices(&mut self, extent: &Extent, part: Part) -> Result<Vec<Slice>> {

@@ -1,0 +1,13 @@
+# On a member, a client got 503 for ever for an event that nobody has
+
+**How it showed.** `/event` asked for another try for 40 s, with all witnesses up.
+
+**Found by.** A model that followed up other testers' leads.
+
+**Cause.** A witness that is asked to sign an event waits for it, and never denies it.
+
+**Fix.** The member first asks whether its heads lead to the event, which witnesses answer at once.
+
+**Test.** `tools/known-issues`: `member-denies-an-event-that-nobody-has`.
+
+**Cost.** None.
