@@ -11,3 +11,5 @@
 **Test.** The table in `rooms/present/condition.rs`, `clients::writing::each_write_is_judged_by_what_it_cites_on_a_resident` and `…_on_a_member`, and the scenarios `redacted-acl-shuts-nobody-out`, `acl-without-allow-can-be-mended` and `redacted-power-levels-split-no-room`.
 
 **Cost.** A member asks a resident for the ACL before it redacts an event that it has not stored. A user of Synapse can still redact the power levels, and the two then differ until somebody sends them again.
+
+**Still open.** The scenario `power-levels-that-synapse-redacts-split-no-room` shows that. Sending the levels again unasked was not built: that event could win against a concurrent demotion.

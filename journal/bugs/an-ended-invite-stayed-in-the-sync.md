@@ -8,6 +8,6 @@
 
 **Fix.** The server asks about each invite that its own view cannot judge, after a quarter of its age and at least every five minutes. One that is disowned is hidden, and comes back if the answer changes. A Matrix server is asked for the template of a leave. A member looks at the ACL.
 
-**Test.** The scenarios `invite-that-has-ended-leaves-the-sync` and `withdrawn-invite-leaves-sync`.
+**Test.** The scenarios `invite-that-has-ended-leaves-the-sync`, `withdrawn-invite-leaves-sync` and `invite-by-synapse-ends-with-a-third-server-s-ban`.
 
 **Cost.** A request for each open invite every five minutes. A silent inviter still cannot be helped.

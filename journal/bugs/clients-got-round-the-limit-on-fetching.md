@@ -11,3 +11,5 @@
 **Test.** The scenarios `join-beside-a-failing-one-is-held-to-the-limit` and `join-on-notaries-keeps-to-the-limit-of-a-client-s-fetching`.
 
 **Cost.** A client's join on notaries is given up in a room over the limit, since cutting the check short would let a lying notary escape it. The size is still looked at once a second, so what is fetched within one second passes.
+
+**Still open.** The scenario `quickly-fetched-room-is-held-to-the-limit` shows that. The count belongs in the pull itself.

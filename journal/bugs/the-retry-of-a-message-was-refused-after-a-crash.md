@@ -6,8 +6,8 @@
 
 **Cause.** A retry could only follow its plan, since that event might have left.
 
-**Fix.** An event that a held room is to save leaves only after its commit. Its plan now names the disk's present stretch without a known loss, by a random number. If that still lasts and the room lacks the event, the retry makes a new one.
+**Fix.** An event leaves only after its commit, in a held room or in a member's outbox. Its plan now names the disk's present stretch without a known loss, by a random number. If that still lasts and that room or membership lacks the transaction, the retry makes a new one.
 
-**Test.** `planning::a_late_retry_of_a_message_undoes_no_ban`, which demanded the 403 and now does so only after a lost disk, and the scenario `retry-of-a-message-after-a-crash-is-sent`.
+**Test.** `planning::a_late_retry_of_a_message_undoes_no_ban` and its like for a member, which demanded the 403 and now do so only after a lost disk, and the scenario `retry-of-a-message-after-a-crash-is-sent`.
 
-**Cost.** A field in plans. The 403 stays for invites, which another server may have signed, for restrictions, and on members, whose list of transactions ends with the membership.
+**Cost.** A field in plans. The 403 stays for invites, which another server may have signed, for restrictions, and for a member's leaves.

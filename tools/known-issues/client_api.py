@@ -866,7 +866,22 @@ def second_ban_does_not_show_what_has_evaded_the_first():
     require("evades" not in bodies(ada.scroll(room)), "a resident shows a message that came after it held the ban, and is no ancestor of that ban")
 
 
-run([
+def quickly_fetched_room_is_held_to_the_limit():
+    """A user joins a room of 300 messages, where `client.fetched_events` is 100. In the control they are state events, whose number the
+    join itself shows."""
+    with set_up():
+        a = homeserver("A", flags=QUICK).start()
+        b = homeserver("B", [a], flags=["--set=client.fetched_events=100"]).start()
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        room = ada.create()
+        for number in range(300):
+            ada.put(room, "org.example.filler", {}, str(number)) if CONTROL else ada.say(room)
+    bob.ask("POST", f"join/{escape(room)}", {}, server_name=a.name, timeout=100)
+    eventually(10, lambda: require(ada.membership(room, bob) != "join", "the user stays in a room of over 300 events"))
+
+
+run([quickly_fetched_room_is_held_to_the_limit,
+     
     kicked_and_demoted_moderator_erases_nothing,
     kick_beside_a_ban_does_not_lift_it,
     acknowledged_leave_survives_a_replica_s_disk,

@@ -270,7 +270,44 @@ def nio_drops_a_topic_that_a_merge_has_removed():
     eventually(10, check)
 
 
-run([redacted_acl_shuts_nobody_out, redacted_power_levels_split_no_room, acl_without_allow_can_be_mended,
+@must_hold
+def invite_by_synapse_ends_with_a_third_server_s_ban():
+    """Synapse invites a user of B, which is not in the room, and A's user bans that user. In the control Synapse's does."""
+    with set_up():
+        a, b, s = homeserver("A").start(), homeserver("B").start(), synapse()
+        ada, bob, sam = person(a, "ada"), person(b, "bob"), person(s, "sam")
+        sam.join(room := ada.create(), a)
+        sam.await_event(room, ada.set_level(room, sam, 50))
+        sam.do(room, "invite", bob)
+        time.sleep(15)
+    require(bob.sync() and bob.places.get(room) == "invite", "an invite that stands is not shown")
+    (sam if CONTROL else ada).do(room, "ban", bob)
+    require(within(60, lambda: bob.sync(1000) and bob.places[room] != "invite"), "after 60 s the client still has the invite")
+
+
+def power_levels_that_synapse_redacts_split_no_room():
+    """In a private room of version 10, a moderator on Synapse redacts the power levels, and then invites a friend, which it may not.
+    In the control it redacts a message."""
+    with set_up():
+        a, s = homeserver("A").start(), synapse()
+        ada, sam, friend = person(a, "ada"), person(s, "sam"), person(s, "friend")
+        room = ada.create(room_version="10", preset="private_chat", invite=[sam.id], power_level_content_override={"invite": 100})
+        sam.join(room, a)
+        levels, message = ada.set_level(room, sam, 50), ada.say(room)
+        sam.await_event(room, message)
+        ada.await_event(room, sam.redact(room, message) if CONTROL else (sam.redact(room, levels), sam.say(room))[1])
+        sam.ask_in(room, "POST", "invite", {"user_id": friend.id})
+        friend.ask("POST", f"join/{escape(room)}", {})
+        ada.await_event(room, sam.say(room))
+
+    def check():
+        ours, theirs = ada.membership(room, friend), sam.membership(room, friend)
+        require(ours == theirs, f"the friend's membership is {ours} here and {theirs} on Synapse")
+    eventually(10, check)
+
+
+run([invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
+     redacted_acl_shuts_nobody_out, redacted_power_levels_split_no_room, acl_without_allow_can_be_mended,
      declined_invite_ends_for_the_client, alias_outlasts_its_server_s_users, returning_client_learns_of_a_ban,
      room_without_a_name_has_heroes, dead_alias_blocks_no_change, synapse_s_rate_limit_is_a_wait, own_message_is_known_after_a_restart,
      join_right_after_a_leave_holds, long_russian_message_is_sent, nio_drops_a_topic_that_a_merge_has_removed])

@@ -283,7 +283,19 @@ def first_sync_after_a_start_claims_no_old_evidence():
     require(not status()["caught_up"], f"/sync says caught_up: true, while the room's state says {claim['caught_up']}, heard: {claim['heard']}")
 
 
-run([slow_histories_stop_no_other_room, crowd_of_clients_stops_no_server, long_polls_of_clients_block_no_send,
+def withheld_content_keeps_no_room_loaded():
+    """A server in a room sends only the redacted copy of one message. The room must still be unloaded. In the control the message is whole."""
+    with set_up():
+        server, other = Server("A", flags=["--set=limits.rooms_kept_loaded=0", "--set=limits.idle_room_ms=100"]).start(), Hostile()
+        join, auth = other.become_member(server, room := server.create())
+        message = other.message(room, [join], auth, "words")
+        require(other.push(server, [message if CONTROL else message | {"content": {}}]), "the message is refused")
+        server.set_membership(room, other.user, "ban")
+    require(within(40, lambda: loaded_rooms(server) == 0), "40 quiet seconds after that server's ban, the room is still loaded")
+
+
+run([withheld_content_keeps_no_room_loaded,
+     slow_histories_stop_no_other_room, crowd_of_clients_stops_no_server, long_polls_of_clients_block_no_send,
      steady_reader_gets_its_whole_answer, long_polls_cut_no_backup, rooms_with_hidden_history_are_unloaded,
      invite_is_taken_back_although_the_client_hangs_up, server_over_its_budget_is_denied_no_event,
      any_invite_can_be_declined, server_that_has_left_gives_no_old_summary, denied_server_learns_nothing_of_later_events,

@@ -8,7 +8,7 @@ use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_node::author::already_sent;
 use roomstate_node::rooms::{Draft, Joiner};
 use roomstate_node::sync::missing_to_ask;
-use roomstate_node::{LiveRoom, NewRoom, Priority, RoomHandle, Source};
+use roomstate_node::{Condition, LiveRoom, NewRoom, Priority, RoomHandle, Source};
 use roomstate_server::{Server, Settings};
 
 const OWN: &str = "a.example";
@@ -37,7 +37,7 @@ fn draft(server: &str, event_type: &str, state_key: Option<String>, content: &st
         event_type,
         state_key,
         content: content.into(),
-        condition: roomstate_node::Condition::RulesAlone,
+        condition: Condition::RulesAlone,
     }
 }
 
@@ -213,4 +213,34 @@ async fn looking_for_an_earlier_try_does_not_use_up_a_merge_that_is_due() {
     };
     let event = resident.room.run(Priority::Live, send).await.unwrap();
     assert!(event.prev_events().contains(&late.id()));
+}
+
+#[tokio::test]
+async fn a_user_whose_join_a_flood_keeps_out_of_the_parents_can_be_kicked() {
+    let resident = Resident::new().await;
+    let siblings = |room: &mut LiveRoom| {
+        let users = (0..100).map(|number| format!("@{number}:{HONEST}"));
+        let drafts =
+            users.map(|it| Draft { sender: it.clone(), state_key: Some(it), ..join(HONEST) });
+        drafts.map(|it| Ok(room.present().draft(it)?.sign(&key(HONEST)))).collect()
+    };
+    let joins: Vec<Pdu> = resident.room.run(Priority::Live, siblings).await.unwrap();
+    resident.deliver(Source::Fetched(HONEST.into()), joins.clone()).await;
+    let count_cited = move |room: &mut LiveRoom| {
+        Ok([Condition::RulesAlone, Condition::Kick].map(|condition| {
+            let is_cited = |join: &&Pdu| {
+                let kick = draft(
+                    OWN,
+                    "m.room.member",
+                    Some(join.sender().into()),
+                    r#"{"membership":"leave"}"#,
+                );
+                let kick = room.present().draft(Draft { condition, ..kick }).unwrap();
+                kick.auth_events().contains(&join.id())
+            };
+            joins.iter().filter(is_cited).count()
+        }))
+    };
+    let [usually, by_kicks] = resident.room.run(Priority::Live, count_cited).await.unwrap();
+    assert!(usually < 100 && by_kicks == 100, "{usually}, {by_kicks}");
 }

@@ -592,16 +592,26 @@ fn a_member_s_invite_that_is_signed_late_undoes_no_ban() {
 }
 
 #[test]
-fn a_member_s_late_retry_of_a_message_is_refused_only_if_it_would_undo_something() {
-    for (is_demoted, status) in [(true, 403), (false, 200)] {
+fn a_member_s_late_retry_of_a_message_is_refused_only_if_it_may_have_left_and_would_undo_something()
+{
+    for (loses_disk, is_demoted, status) in
+        [(true, true, 403), (true, false, 200), (false, true, 200)]
+    {
         let (_cast, replica, mut member, room_id, demotion) = moderating_member();
         let late = message(&member.user("new"), "late");
         replica.interrupt(&mut member, &room_id, &late);
-        match is_demoted {
+        if loses_disk {
+            crate::retrying::wipe(&mut member);
+            eventually(|| {
+                send(&member, &room_id, &message(&member.user("new"), "back")).status == 200
+            });
+        }
+        let ban = match is_demoted {
             true => ban_and_demote(&member, &room_id, &demotion),
             false => change(&member, &room_id, ["mod", "bob", "ban"]),
         };
         assert_eq!(send(&member, &room_id, &late).status, status);
+        eventually(|| entry_of_bob(&member, &room_id) == ban);
     }
 }
 

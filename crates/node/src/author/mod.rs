@@ -468,6 +468,16 @@ pub fn already_sent(
     let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let event = room.held(&id)?;
+    // An old leave answers no invite, and ends no join, that a fork has kept out of the parents.
+    if *state_key == draft.sender
+        && membership_of(&event).as_deref() == Some("leave")
+        && room
+            .present()
+            .unmerged_entry(state_key)?
+            .is_some_and(|it| room.position(&it) > room.position(&id))
+    {
+        return Ok(None);
+    }
     // A branch that is yet to be merged may have replaced it, unless this is a retry.
     let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
     let stands = !room.present().has_deferred()

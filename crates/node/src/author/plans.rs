@@ -11,14 +11,14 @@
 //! then stays as *unsent*, because that retry must still give way to what has superseded the first request.
 //! The retry of a request from before that one has not, so each such plan names those that it found.
 //!
-//! A crash leaves no such note. But an event that a held room is to save leaves only after its commit. So if this
-//! disk has lost nothing since the plan was written, and the room lacks that event, it has not left either.
+//! A crash leaves no such note. But most events leave only after their commit, in a held room or a member's outbox. So
+//! if this disk has lost nothing since the plan was written, and lacks that commit, the event has not left either.
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_store::copied::{self, PLANS};
 use roomstate_store::{Database, intact_stretch};
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,8 @@ pub struct Plan {
     pub(super) is_unsent: bool,
     /// The transactions that had plans for the same entry when this restriction was first asked for.
     pub(super) predecessors: Vec<String>,
-    /// The [stretch without a loss](intact_stretch) in which a room that lacks the event proves that it has not left.
+    /// The [stretch without a loss](intact_stretch) in which the lack of its commit proves that the event has not left,
+    /// mixed with a number for the place of that commit: 0 for a held room.
     pub(super) stretch: Option<u64>,
 }
 
@@ -180,6 +181,22 @@ impl Planner {
         is_new: bool,
     ) -> Result<(), JobError> {
         self.save(Plan::of(event.clone(), Some(takers)), is_new).await
+    }
+
+    /// Saves the plan of a new event that goes straight into the outbox of the membership that began with `join`.
+    pub(crate) async fn save_for_outbox(&self, event: &Pdu, join: EventId) -> Result<(), JobError> {
+        let plan = Plan::of(event.clone(), Some(Elsewhere::Witnesses));
+        self.save(Plan { stretch: Some(place_of(join)), ..plan }, true).await
+    }
+
+    /// Whether that membership would list the transaction of a plan whose event had left.
+    pub(crate) async fn would_be_listed(
+        &self,
+        plan: &Plan,
+        join: EventId,
+    ) -> Result<bool, JobError> {
+        let present = self.with_row(move |records, _| stretch_at(records, place_of(join)));
+        Ok(plan.stretch == Some(present.await?))
     }
 
     /// Makes the plan of an event that has never left void. Its words go, since a redaction would
@@ -322,8 +339,7 @@ impl Planner {
         if let Some(plan @ Plan { stretch: Some(_), .. }) = &mut earlier {
             // Loading the room may bring a loss to light.
             room.run(priority, |room| room.require_serving()).await?;
-            let present =
-                self.with_row(|records, _| intact_stretch(records, rand::random())).await?;
+            let present = self.with_row(|records, _| stretch_at(records, 0)).await?;
             plan.is_unsent |= plan.stretch == Some(present);
         }
         let choose = move |room: &mut LiveRoom| planner.choose(room, earlier, draft);
@@ -377,12 +393,12 @@ impl Planner {
         let write = move |records: &mut Database, key: &[u8]| {
             let predecessors = predecessors_of(records, key, &plan.event)?;
             // An invite may be handed to its user's server first. A late restriction has to be asked for anew.
-            let waits_for_commit = is_new
-                && plan.elsewhere.is_none()
-                && membership_of(&plan.event).as_deref() != Some("invite")
-                && !restricts(&plan.event);
-            let stretch =
-                waits_for_commit.then(|| intact_stretch(records, rand::random())).transpose()?;
+            let place = plan.stretch.filter(|_| {
+                is_new
+                    && membership_of(&plan.event).as_deref() != Some("invite")
+                    && !restricts(&plan.event)
+            });
+            let stretch = place.map(|it| stretch_at(records, it)).transpose()?;
             let json = Plan { predecessors, stretch, ..plan }.to_row()?;
             Ok((copied::renew(records, PLANS, key, json)?, unsent))
         };
@@ -444,13 +460,14 @@ impl Plan {
     }
 
     fn of(event: Pdu, elsewhere: Option<Elsewhere>) -> Self {
+        let stretch = elsewhere.is_none().then_some(0);
         Self {
             event,
             elsewhere,
             is_void: false,
             is_unsent: false,
             predecessors: Vec::new(),
-            stretch: None,
+            stretch,
         }
     }
 
@@ -494,6 +511,15 @@ impl Plan {
             stretch,
         })
     }
+}
+
+fn stretch_at(records: &mut Database, place: u64) -> io::Result<u64> {
+    Ok(intact_stretch(records, rand::random())? ^ place)
+}
+
+/// A membership's transactions end with it, so its join tells that place from any other.
+fn place_of(join: EventId) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| join.as_bytes()[index]))
 }
 
 /// The predecessors of the transaction `key`, which are settled by its first plan. Another user's ban is

@@ -25,7 +25,7 @@ impl Member {
         event: Pdu,
         before: &View,
     ) -> Result<(Pdu, MutexGuard<'_, ()>), MemberError> {
-        save(Some(planner), &event, true).await?;
+        planner.save_for_outbox(&event, before.progress.join).await.map_err(refusal)?;
         let turn = self.authoring.lock().await;
         if !self.is_overtaken(&event, before) {
             return Ok((event, turn));
@@ -132,6 +132,10 @@ impl Member {
             return Ok(None);
         }
         let Some(plan) = planner.earlier().await.map_err(refusal)? else { return Ok(None) };
+        let join = self.view.borrow().progress.join;
+        if !can_undo(&plan.event) && planner.would_be_listed(&plan, join).await.map_err(refusal)? {
+            return planner.abandon().await.map_err(refusal).map(|()| None);
+        }
         let event = planner.follow(&plan).map_err(refusal)?;
         // The witnesses check that only while no later event cites it.
         self.build(planner.draft_of(&event), None, true).await?;

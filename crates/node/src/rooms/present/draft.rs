@@ -97,7 +97,15 @@ impl Present<'_> {
     /// The unsigned event for a draft, or 403 if it is not allowed.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
         let condition = draft.condition;
-        let event = self.draft_by_the_rules(draft)?;
+        let kick = (condition == Condition::Kick).then(|| draft.clone());
+        let mut event = self.draft_by_the_rules(draft)?;
+        // In a flood of joins, the usual parents may lack that of the user who is to be kicked.
+        if let Some(kick) = kick
+            && self.require_condition(condition, &event, None).is_err()
+            && let Some(entry) = self.unmerged_entry(event.state_key().unwrap_or_default())?
+        {
+            event = self.draft_on_entry(event.prev_events().into(), entry, kick)?;
+        }
         match condition {
             Condition::RulesAlone => {}
             Condition::InPlaceOf(_) => {
@@ -171,7 +179,7 @@ impl Present<'_> {
     }
 
     /// The user's last invite or join, if a flood or a fork has kept it out of the chosen parents.
-    fn unmerged_entry(&mut self, user: &str) -> Result<Option<EventId>, JobError> {
+    pub(crate) fn unmerged_entry(&mut self, user: &str) -> Result<Option<EventId>, JobError> {
         let (view, room) = self.view()?;
         let is_theirs = |&event: &Position| {
             room.key_at(event) == Some(("m.room.member", user)) && room.verdict_at(event).is_ok()
