@@ -187,6 +187,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
 - [A new account inherited the rooms of a lost one](bugs/a-new-account-inherited-a-lost-one-s-rooms.md).
 - [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).
+- [A joined user's join got 503 for good once the other servers had vanished](bugs/a-repeated-join-waited-for-vanished-servers.md).
 - [After one unusual join, the small certificate held a whole chain of memberships](bugs/a-small-certificate-held-a-whole-chain.md).
 - [On a member that had left, a local user's invite never ended](bugs/an-invite-never-ended-on-a-server-that-had-left.md).
 - [A few filtered pages stopped a room for everybody](bugs/filtered-pages-stopped-a-room.md).

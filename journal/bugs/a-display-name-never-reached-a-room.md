@@ -13,3 +13,5 @@
 **Cost.** Two more writes of the account for each join through another server.
 
 **What failed.** Answering 503 was not built: one dead room would fail every change of name.
+
+**What the first fix got wrong.** A model that tested it found that an owed name could replace a nickname that the user had set in that room since. Setting one's own membership now takes the room off the list, and the two take turns.

@@ -11,3 +11,5 @@
 **Test.** The scenario `redacted-topic-is-gone-from-an-open-invite`.
 
 **Cost.** None known. A server outside the room never hears of the redaction.
+
+**What the first fix got wrong.** A model that tested it found that an invite lost its room's name once the member had left. A member now stores the description that it last read, anew at least every five minutes.

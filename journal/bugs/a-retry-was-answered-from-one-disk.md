@@ -11,3 +11,5 @@
 **Test.** `clients::writing::no_write_and_no_retry_gets_a_final_answer_from_one_disk`, which fails for a writing route that it does not know, and the scenarios `acknowledged-leave-survives-a-replica-s-disk` and `join-right-after-a-kick-is-made-or-refused`.
 
 **Cost.** More requests get 429 while replicas are down, among them a join by a user who is joined. On a member, such a join waits for the witnesses.
+
+**What the first fix got wrong.** A model that tested it found that on a resident that stands in for a member, a removed user's leave waited for ever for a copy of another server's event. Only our own need one. And a registration that was repeated with another name or password got 200 for the first. It now gets 403.

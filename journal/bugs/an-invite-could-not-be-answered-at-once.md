@@ -11,3 +11,5 @@
 **Test.** The scenarios `invite-can-be-answered-as-soon-as-it-is-shown`, `invite-can-be-accepted-at-once` and `listed-invite-can-be-accepted`.
 
 **Cost.** With a `txn_id`, such a join gets 503 until the invite is here.
+
+**What the first fix got wrong.** A model that tested it found that any server in the room could have us sign a join for a user whom our copy had banned, by an invite that it never sent. Such a user now only waits for the events.

@@ -11,3 +11,5 @@
 **Test.** The scenario `repeated-creation-makes-one-room`.
 
 **Cost.** None known. Matrix gives `createRoom` no transaction ID, so a retry after a restart still makes another room.
+
+**What the first fix got wrong.** A model that tested it found that a request with other invites took up the same room, also after it had been used, so one user read another's chat. Now the whole request must be equal, and the room must have nothing but its first events.

@@ -286,7 +286,7 @@ def first_sync_after_a_start_claims_no_old_evidence():
 def withheld_content_keeps_no_room_loaded():
     """A server in a room sends only the redacted copy of one message. The room must still be unloaded. In the control the message is whole."""
     with set_up():
-        server, other = Server("A", flags=["--set=limits.rooms_kept_loaded=0", "--set=limits.idle_room_ms=100"]).start(), Hostile()
+        server, other = homeserver("A", flags=["--set=limits.rooms_kept_loaded=0", "--set=limits.idle_room_ms=100"]).start(), Hostile()
         join, auth = other.become_member(server, room := server.create())
         message = other.message(room, [join], auth, "words")
         require(other.push(server, [message if CONTROL else message | {"content": {}}]), "the message is refused")

@@ -219,8 +219,8 @@ pub(crate) struct Registrations(Mutex<VecDeque<(String, Time, Registration)>>);
 
 /// The right to one account.
 pub(crate) struct Registration {
-    /// The user whose account an earlier request has made, before it was refused.
-    pub made: Option<String>,
+    /// The user whose account an earlier request has made, before it was refused, and a hash of what it asked for.
+    pub made: Option<(String, String)>,
     /// The name that the operator has given back with this registration's token.
     pub returned: Option<String>,
 }

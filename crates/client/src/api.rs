@@ -46,6 +46,8 @@ pub(crate) struct Api {
     pub reserved: parking_lot::Mutex<Vec<(Option<RoomId>, String)>>,
     /// The users' rooms to which a request is about to send their display names.
     pub being_named: parking_lot::Mutex<Vec<(String, RoomId)>>,
+    /// A user's names go into a room one at a time.
+    pub name_turns: roomstate_node::author::Turns,
     /// Rung when such a request has ended.
     pub may_owe_names: tokio::sync::Notify,
     pub limits: Limits,
@@ -69,6 +71,7 @@ impl Api {
             naming: tokio::sync::Mutex::default(),
             reserved: Default::default(),
             being_named: Default::default(),
+            name_turns: Default::default(),
             may_owe_names: Default::default(),
             limits: Limits::new(&context.settings.client),
             transactions: Transactions::load(&context)?,

@@ -13,8 +13,9 @@ pub trait Host: Send + Sync + 'static {
     /// Refuses while the server may have lost accounts or aliases, or may have old copies of them.
     fn require_records(&self) -> Result<(), MatrixError>;
 
-    /// Creates a room, with these events after its create event.
-    fn create_room(&self, new: NewRoom, drafts: Vec<Draft>) -> Outcome<RoomId>;
+    /// Creates a room, with these events after its create event. Its `fingerprint` tells the retry of a refused request.
+    fn create_room(&self, new: NewRoom, drafts: Vec<Draft>, fingerprint: String)
+    -> Outcome<RoomId>;
 
     /// Sends an event, and returns once it is acknowledged.
     fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId>;

@@ -24,9 +24,7 @@ impl Probation {
     /// That of an account which is made now with the common token, if any loss has ever been accepted.
     pub fn of_new_account(api: &Api) -> Option<Self> {
         let probation = Self { registered_ts: now_ms(), cleared: BTreeSet::new() };
-        api.retired_tokens
-            .read(|it| it.keys().any(|key| !key.starts_with("used ")))
-            .then_some(probation)
+        crate::registration_tokens::are_any_retired(&api.retired_tokens).then_some(probation)
     }
 }
 

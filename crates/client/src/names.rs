@@ -96,22 +96,45 @@ pub(crate) async fn keep_sending(api: Arc<Api>) {
     }
 }
 
+/// Has a user set its own membership in a room, which a display name from before that must not replace.
+pub(crate) async fn overrule<T>(
+    api: &Api,
+    user: &str,
+    room_id: &RoomId,
+    sending: impl Future<Output = Result<T, MatrixError>>,
+) -> Result<T, MatrixError> {
+    let _turn = api.name_turns.take_at(&[user, room_id]).await;
+    if !is_owed(api, user, room_id) {
+        return sending.await;
+    }
+    let [spared, owed] = [(); 2].map(|()| room_id.clone());
+    api.accounts.edit(user, move |it| _ = it.owed_name.remove(&spared)).await?;
+    let sent = sending.await;
+    if sent.as_ref().is_err_and(|it| it.field("event_id").is_none()) {
+        api.accounts.edit(user, move |it| _ = it.owed_name.insert(owed)).await?;
+        api.may_owe_names.notify_one();
+    }
+    sent
+}
+
+fn is_owed(api: &Api, user: &str, room_id: &RoomId) -> bool {
+    api.accounts.table.read(|it| it.get(user).is_some_and(|it| it.owed_name.contains(room_id)))
+}
+
 async fn send(api: &Api, user: &str, rooms: Vec<RoomId>) {
-    let name = api.accounts.display_name(user);
-    let profile = Draft { condition: Condition::WhileJoined, ..own_join(api, user, None) };
-    let attempt = |room_id: RoomId| {
-        let sending = api.host.send(room_id.clone(), profile.clone(), None);
-        async move { (room_id, sending.await.is_err_and(|it| it.retry_after().is_some())) }
+    let attempt = |room_id: RoomId| async move {
+        let _turn = api.name_turns.take_at(&[user, &room_id]).await;
+        is_owed(api, user, &room_id).then_some(())?;
+        let name = api.accounts.display_name(user);
+        let profile = Draft { condition: Condition::WhileJoined, ..own_join(api, user, None) };
+        let sent = api.host.send(room_id.clone(), profile, None).await;
+        sent.err().is_none_or(|it| it.retry_after().is_none()).then_some((room_id, name))
     };
-    let outcomes: Vec<_> =
+    let ended: Vec<_> =
         stream::iter(rooms).map(attempt).buffer_unordered(ROOMS_AT_ONCE).collect().await;
     let settle = move |account: &mut Account| {
-        for (room_id, may_pass_later) in outcomes {
-            // This name may have come after a newer one.
-            match may_pass_later || account.display_name != name {
-                true => account.owed_name.insert(room_id),
-                false => account.owed_name.remove(&room_id),
-            };
+        for (room_id, _) in ended.into_iter().flatten().filter(|it| it.1 == account.display_name) {
+            account.owed_name.remove(&room_id);
         }
     };
     // Only the disk can fail here, and that stops the server.

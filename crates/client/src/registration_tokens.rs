@@ -13,6 +13,11 @@ pub(crate) fn is_retired(tokens: &Table<()>, hash: &str) -> bool {
     tokens.read(|rows| rows.contains_key(hash) || rows.contains_key(NEXT))
 }
 
+/// Whether a loss has ever been accepted.
+pub(crate) fn are_any_retired(tokens: &Table<()>) -> bool {
+    tokens.read(|rows| rows.keys().any(|key| !key.starts_with(USED)))
+}
+
 /// Notes the token with which the server has started.
 pub(crate) async fn note_used(tokens: &Table<()>, hash: String) -> Result<(), JobError> {
     let note = tokens.write(move |rows| {

@@ -140,7 +140,7 @@ pub async fn takers_of_leave(
     } else if let Some(room) = room.as_ref().filter(|_| is_invited)
         && is_in(matrix, room_id).await?
     {
-        return Ok(inviters_ahead(matrix, room, user).await?);
+        return Ok(inviters_ahead(matrix, room, user).await?.takers);
     }
     match room {
         Some(room) => {

@@ -58,7 +58,7 @@ pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
 pub use self::handshake::{change_through, takers_of_leave};
-pub use self::invites::standing::{has_ended_at, inviters_ahead};
+pub use self::invites::standing::{InvitersAhead, has_ended_at, inviters_ahead};
 pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
 pub use self::outbox::queue::{owed_to_followers, prepare_for_withdrawal, undelivered};

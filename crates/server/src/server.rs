@@ -248,7 +248,13 @@ impl Server {
         draft: Draft,
         txn_id: Option<&str>,
     ) -> Result<(Pdu, usize), AuthorError> {
-        let save_elsewhere = |event| async move { self.joins.save_as_a_member_would(&event).await };
+        let save_elsewhere = |event: Pdu| async move {
+            // Another server's removal can answer a leave, and that server has it.
+            match event.origin() == self.name() {
+                true => self.joins.save_as_a_member_would(&event).await,
+                false => Ok(()),
+            }
+        };
         room.wait_briefly_until_serving().await;
         if let Some(txn_id) = txn_id {
             let transaction = Transaction::of_request(room.room_id(), &draft, txn_id)?;
@@ -257,20 +263,25 @@ impl Server {
         if self.joins.is_pending_for(room.room_id(), &draft.sender).await? {
             return Err(join::Joins::still_fetching().into());
         }
-        let (asked_ts, may_be_spared) = (
-            roomstate_federation::now_ms(),
-            txn_id.is_none() && draft.condition != Condition::WhileJoined,
-        );
+        let asked_ts = roomstate_federation::now_ms();
+        let may_be_spared = txn_id.is_none() && draft.condition != Condition::WhileJoined;
         let (event, copies) =
             self.author.send(room, draft, txn_id, &self.matrix, save_elsewhere).await?;
         // An old join answers a request to join only if no removal is on its way here.
-        if may_be_spared
+        let is_old_join = may_be_spared
             && event.origin_server_ts() < asked_ts
-            && membership_of(&event).as_deref() == Some("join")
-        {
-            Box::pin(self.joins.require_standing(room, &event, &[])).await?;
+            && membership_of(&event).as_deref() == Some("join");
+        if !is_old_join || Box::pin(self.joins.is_confirmed(room, &event, &[])).await? {
+            return Ok((event, copies));
         }
-        Ok((event, copies))
+        // The others may be gone for good. A new join needs nobody's word, and a transaction makes sure that it is made.
+        let content = roomstate_event::json::without_members(
+            event.content(),
+            &["join_authorised_via_users_server"],
+        );
+        let join = Draft { content, ..roomstate_matrix::Change::Join.draft(event.sender()) };
+        let txn_id = format!("{:x}", rand::random::<u128>());
+        Box::pin(self.author.send(room, join, Some(&txn_id), &self.matrix, save_elsewhere)).await
     }
 
     /// Has other servers fetch our key before this server stops for good, since nobody could check

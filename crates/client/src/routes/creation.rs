@@ -117,7 +117,7 @@ async fn create_once(
         if let Some(alias) = alias {
             aliases::require_free(api, alias, &creator, taken).await?;
         }
-        let room_id = api.host.create_room(new, drafts).await?;
+        let room_id = api.host.create_room(new, drafts, fingerprint.clone()).await?;
         if let Some(alias) = alias {
             unfinished.insert(fingerprint.clone(), room_id.clone());
             aliases::add(api, alias, Alias { room_id: room_id.clone(), creator }).await?;

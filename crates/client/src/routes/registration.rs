@@ -98,9 +98,15 @@ async fn create(
 ) -> Answer {
     let missing =
         || MatrixError::new(StatusCode::BAD_REQUEST, "M_MISSING_PARAM", "give a password");
+    let asked = hash(&json!([username, password]).to_string());
     let name = username.unwrap_or_else(|| random_text(12)).to_lowercase();
     let user = match &registration.made {
-        Some(user) => user.clone(),
+        Some((user, first)) if *first == asked => user.clone(),
+        Some((user, _)) => {
+            return Err(MatrixError::forbidden(format!(
+                "this session has made {user} already: repeat that request, or begin anew"
+            )));
+        }
         None => {
             let (user, probation) = match &registration.returned {
                 None => (unused_user_id(api, &name).await?, Probation::of_new_account(api)),
@@ -113,7 +119,7 @@ async fn create(
             };
             let standing = (probation, registration.returned.is_some());
             api.accounts.create(&user, &name, password.ok_or_else(missing)?, standing).await?;
-            registration.made.insert(user).clone()
+            registration.made.insert((user, asked)).0.clone()
         }
     };
     api.accounts.table.acknowledge(&user).await?;

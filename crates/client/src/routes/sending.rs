@@ -62,7 +62,13 @@ pub(super) async fn set_state(
         let earlier = earlier.as_ref().map_or("{}", |it| it.pdu.content());
         check_canonical(api, Some(&room_id), [earlier, &draft.content])?;
     }
-    reply_json(json!({"event_id": send_state(api, room_id, draft).await?}))
+    let is_own_entry = draft.condition == Condition::WhileJoined;
+    let sending = send_state(api, room_id.clone(), draft);
+    let event_id = match is_own_entry {
+        true => crate::names::overrule(api, &session.user, &room_id, sending).await?,
+        false => sending.await?,
+    };
+    reply_json(json!({"event_id": event_id}))
 }
 
 /// Sends a state event, and returns once all of this server's users can see what it has changed.

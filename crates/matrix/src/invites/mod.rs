@@ -77,7 +77,7 @@ pub struct Invite {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
     is_disowned: bool,
-    /// Whether our own view of the room has it, so that `room_state` keeps nothing that a redaction could erase.
+    /// Whether our own view of the room has it, and so gives its description. A member keeps the last one, for after its leave.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
     pub is_in_room: bool,
@@ -142,9 +142,18 @@ impl Invite {
         events
     }
 
-    fn leave_to_room(&mut self) {
-        self.room_state.retain(|it| it.event_type == "m.room.create");
+    /// Keeps only the create event, or else what is `given`.
+    fn leave_to_room(&mut self, given: Option<Vec<Stripped>>) {
+        match given {
+            Some(given) => self.room_state = given,
+            None => self.room_state.retain(|it| it.event_type == "m.room.create"),
+        }
         (self.is_in_room, self.is_disowned) = (true, false);
+    }
+
+    /// Whether two copies differ in nothing.
+    pub fn is_like(&self, other: &Self) -> bool {
+        serde_json::to_vec(self).ok() == serde_json::to_vec(other).ok()
     }
 
     fn key(&self) -> Key {
@@ -385,12 +394,11 @@ async fn amend(
     invite: &Invite,
     change: impl FnOnce(&mut Invite),
 ) -> Result<(), MatrixError> {
-    let flags = |it: &Invite| (it.is_disowned, it.is_in_room);
     let has_changed = match matrix.invites.0.lock().get_mut(&invite.key()) {
         Some(kept) if kept.event_id == invite.event_id => {
-            let before = flags(kept);
+            let before = kept.clone();
             change(kept);
-            flags(kept) != before
+            !kept.is_like(&before)
         }
         _ => false,
     };

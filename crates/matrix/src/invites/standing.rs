@@ -162,12 +162,21 @@ async fn ask_matrix_server(
     }
 }
 
+/// What to do about invites that have come before their events.
+#[derive(Default)]
+pub struct InvitersAhead {
+    /// Whether such an event may be on its way.
+    pub is_awaited: bool,
+    /// The servers that may take the answer. There are none while our copy has the user banned.
+    pub takers: Vec<ServerName>,
+}
+
 /// The servers in a held room whose invites of a user our copy still lacks, if it has nothing for that user to answer.
 pub async fn inviters_ahead(
     matrix: &Matrix,
     room: &RoomHandle,
     user: &str,
-) -> Result<Vec<ServerName>, JobError> {
+) -> Result<InvitersAhead, JobError> {
     let (invites, user) = (matrix.invites.of(room.room_id(), user), user.to_owned());
     let look = move |room: &mut LiveRoom| {
         let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
@@ -176,7 +185,7 @@ pub async fn inviters_ahead(
         if matches!(membership.as_deref(), Some("join" | "invite"))
             || !room.present().is_in_room(&own_name)?
         {
-            return Ok(inviters);
+            return Ok(InvitersAhead::default());
         }
         for invite in invites {
             let inviter = ServerName::from(invite.key()[2].as_str());
@@ -187,7 +196,9 @@ pub async fn inviters_ahead(
                 inviters.push(inviter);
             }
         }
-        Ok(inviters)
+        let is_awaited = !inviters.is_empty();
+        inviters.retain(|_| membership.as_deref() != Some("ban"));
+        Ok(InvitersAhead { is_awaited, takers: inviters })
     };
     room.run(Priority::Join, look).await
 }

@@ -7,7 +7,7 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::{Time, Timers};
 
 use super::standing::{self, Standing};
-use super::{CROWDED, Invite, age_of, amend};
+use super::{CROWDED, Invite, age_of, amend, preview_from_room};
 use crate::Matrix;
 
 /// So many are looked at in one round, which waits for its slowest inviter only briefly.
@@ -44,7 +44,13 @@ async fn look_at(matrix: &Matrix, invites: Vec<Invite>) -> Result<(), MatrixErro
     for (invite, standing) in standing::of_each(matrix, invites).await {
         match standing {
             Standing::Ended => {}
-            Standing::InForce => amend(matrix, &invite, Invite::leave_to_room).await?,
+            Standing::InForce if matrix.members.in_charge(&invite.room_id).is_some() => {
+                let invite = Invite { is_in_room: true, ..invite };
+                if let given @ Some(_) = preview_from_room(matrix, &invite).await {
+                    amend(matrix, &invite, |it| it.leave_to_room(given)).await?;
+                }
+            }
+            Standing::InForce => amend(matrix, &invite, |it| it.leave_to_room(None)).await?,
             _ if !may_ask => amend(matrix, &invite, |it| it.is_disowned = false).await?,
             // Its sender disowns a new one until it has saved that itself.
             _ if age_of(invite.received_ts) > Timers::DEFAULT.matrix.invite_settles => {

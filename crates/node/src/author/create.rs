@@ -43,15 +43,19 @@ impl Author {
         new: NewRoom,
         txn_id: Option<&str>,
     ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
-        self.create_room_from(first_drafts(&new), new, txn_id).await
+        self.create_room_from(first_drafts(&new), new, txn_id, None).await
     }
 
     /// Like [`create_room`](Self::create_room), with these events after the create event.
+    ///
+    /// A request that does more with its room, such as inviting, has a `fingerprint`. Only an equal one goes on with
+    /// that room, and only while nothing else has happened in it.
     pub async fn create_room_from(
         &self,
         drafts: Vec<Draft>,
         new: NewRoom,
         txn_id: Option<&str>,
+        fingerprint: Option<&str>,
     ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
         self.require_own_user(&new.creator)?;
         rehearse(&self.create_event(&new, None)?, &drafts)?;
@@ -61,11 +65,12 @@ impl Author {
         asked.creation_content.remove(roomstate_protocol::keys::NOTARIES_FIELD);
         let request = txn_id.is_none().then(|| {
             let events = drafts.iter().map(|it| (&it.event_type, &it.state_key, &it.content));
-            retries::digest(&(&asked, Vec::from_iter(events)))
+            retries::digest(&(&asked, Vec::from_iter(events), fingerprint))
         });
         let left = request.and_then(|request| self.refusals.take(request));
         let left = left.and_then(|id| self.find_room(|create| create.id() == id));
-        let room = match left {
+        let is_unused = |room: &RoomHandle| room.summary().resolved <= 1 + drafts.len();
+        let room = match left.filter(|it| fingerprint.is_none() || is_unused(it)) {
             Some(room) => room,
             None => self.add_room_once(&new, transaction).await?,
         };

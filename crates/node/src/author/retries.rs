@@ -231,10 +231,15 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
 
 /// Lets the requests for one transaction or one entry take turns, where making an event takes several jobs.
 #[derive(Default)]
-pub(crate) struct Turns(Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>);
+pub struct Turns(Mutex<HashMap<Digest, Weak<tokio::sync::Mutex<()>>>>);
 
 impl Turns {
-    pub async fn take(&self, subject: Digest) -> OwnedMutexGuard<()> {
+    /// Waits for the turn at a subject.
+    pub async fn take_at(&self, subject: &[&str]) -> OwnedMutexGuard<()> {
+        self.take(digest(&subject)).await
+    }
+
+    pub(crate) async fn take(&self, subject: Digest) -> OwnedMutexGuard<()> {
         let lock = {
             let mut locks = self.0.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);

@@ -32,9 +32,20 @@ impl Joins {
         join: &Pdu,
         via: &[ServerName],
     ) -> Result<(), JobError> {
-        match self.still_stands(room, join, via).await?.ok_or_else(silence)? {
-            true => Ok(()),
-            false => Err(JobError::unavailable(
+        self.is_confirmed(room, join, via).await?.then_some(()).ok_or_else(silence)
+    }
+
+    /// The same, but it gives false if nobody can tell.
+    pub async fn is_confirmed(
+        &self,
+        room: &RoomHandle,
+        join: &Pdu,
+        via: &[ServerName],
+    ) -> Result<bool, JobError> {
+        match self.still_stands(room, join, via).await? {
+            None => Ok(false),
+            Some(true) => Ok(true),
+            Some(false) => Err(JobError::unavailable(
                 "another server says that the user has been removed, and this one has yet to get that event",
             )),
         }

@@ -32,12 +32,12 @@ pub(super) async fn join<F: Future<Output = Outcome>>(
     };
     let mut changes = room.watch();
     let arrival = async {
-        while inviters_ahead(matrix, &room, user).await.is_ok_and(|it| !it.is_empty())
+        while inviters_ahead(matrix, &room, user).await.is_ok_and(|it| it.is_awaited)
             && changes.changed().await.is_ok()
         {}
     };
     let _ = timeout(Timers::DEFAULT.matrix.invite_check, arrival).await;
-    let via = inviters_ahead(matrix, &room, user).await?;
+    let via = inviters_ahead(matrix, &room, user).await?.takers;
     if via.is_empty() {
         return send_again().await;
     } else if txn_id.is_some() {

@@ -122,10 +122,16 @@ impl roomstate_client::Host for UserHost {
         Ok(roomstate_users::Host::require_room_list(self)?)
     }
 
-    fn create_room(&self, mut new: NewRoom, drafts: Vec<Draft>) -> Outcome<RoomId> {
+    fn create_room(
+        &self,
+        mut new: NewRoom,
+        drafts: Vec<Draft>,
+        fingerprint: String,
+    ) -> Outcome<RoomId> {
         self.with_server(async move |server| {
             server.keys().name_notaries(&mut new.creation_content, None).await?;
-            let (room, ..) = server.author().create_room_from(drafts, new, None).await?;
+            let (room, ..) =
+                server.author().create_room_from(drafts, new, None, Some(&fingerprint)).await?;
             Ok(room.room_id().clone())
         })
     }

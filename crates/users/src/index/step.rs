@@ -141,9 +141,14 @@ impl Step {
             open.into_iter().map(|it| ((it.user_id.clone(), it.room_id.clone()), Some(it))),
         );
         for (key, invite) in invites {
-            let id =
-                |invite: &Option<Invite>| invite.as_ref().map(|it| (it.event_id, it.is_in_room));
-            if memory.entry(&key.0, &key.1).and_then(|it| id(&it.invite)) != id(&invite) {
+            let is_known =
+                match (memory.entry(&key.0, &key.1).and_then(|it| it.invite.as_ref()), &invite) {
+                    (Some(known), Some(new)) => {
+                        known.event_id == new.event_id && (!new.is_in_room || known.is_like(new))
+                    }
+                    (known, new) => known.is_none() && new.is_none(),
+                };
+            if !is_known {
                 let serial = self.serial;
                 self.entry(memory, key).change(serial, |entry| entry.invite = invite);
             }
