@@ -181,6 +181,10 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [The inspector did not notice a database's wrong state](bugs/the-inspector-did-not-look-at-the-stored-state.md).
+- [A kicked witness stopped every join of its room](bugs/a-kicked-witness-stopped-every-join-of-its-room.md).
+- [Any member made a room unjoinable under `unverifiable: refuse`](bugs/any-member-made-a-room-unjoinable-for-the-module.md).
+- [A liar replaced proven entries by doubted ones](bugs/a-liar-replaced-proven-entries-by-doubted-ones.md).
 - [A new key under an old ID cut a server off](bugs/a-new-key-under-an-old-id-cut-a-server-off.md).
 - [A client could not get rid of another server's invite](bugs/a-client-could-not-get-rid-of-an-invite.md).
 - [After damage to `server.db` and `accept-loss`, joined users had no rooms for good](bugs/a-damaged-index-took-a-user-s-rooms.md).

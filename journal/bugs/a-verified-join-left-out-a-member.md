@@ -6,8 +6,10 @@
 
 **Cause.** Every difference from the signed state was taken for the contact's fault.
 
-**Fix.** With its proof a witness lists the rejected invites that cite redacted power levels, and all that rests on them. Where all signers list an event, the contact's entry is kept, unless it would lift a ban, and the room is called `unverified`. `unverifiable: refuse` refuses such a join.
+**Fix.** With its proof a witness lists the invites that it has rejected only for the level in redacted power levels, and all that rests on them. Where all signers list a membership, Synapse accepts it, and the proven state has that user not at all or by its own leave, the contact's entry is kept. The room is then called `unverified`. With `unverifiable: refuse` the member stays out, and the room is called `incomplete`.
+
+**What failed.** The first version [let a liar replace proven entries](a-liar-replaced-proven-entries-by-doubted-ones.md), and [let anybody stop all joins](any-member-made-a-room-unjoinable-for-the-module.md).
 
 **Test.** The scenario `honest-contact-is-no-liar`.
 
-**Cost.** In such a room a witness reads every later verdict for each join, at the asker's expense. Any user of such a room can make `refuse` refuse it. If a doubted event is no membership, the join still fails as if the contact had lied.
+**Cost.** In such a room a witness reads every later verdict for each join, at the asker's expense. A hostile contact there can add members that its own backdated invites let in. If a doubted event is no membership, the join still fails as if the contact had lied.

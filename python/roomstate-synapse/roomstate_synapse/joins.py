@@ -33,7 +33,6 @@ logger = logging.getLogger(__name__)
 # Synapse drops events whose signatures it cannot check. It must not lose these that way.
 ESSENTIAL_KEYS = {("m.room.create", ""), ("m.room.power_levels", ""), ("m.room.join_rules", "")}
 MEMBER = "m.room.member"
-DOUBTED = "after a redaction of power levels, Synapse may accept events that the witnesses reject"
 
 
 class FalseState(SynapseError):
@@ -139,8 +138,6 @@ class Joins:
             contact, join, _ = made
             try:
                 proof = await self._witnesses.prove(join, join.prev_event_ids(), contact, keys)
-                if proof.doubted and self._config.refuses_unverified:
-                    raise Unvouched(DOUBTED)
                 self._proven[join.event_id] = proof
                 return made
             except Unvouched as error:

@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 
+from synapse.api.constants import EventTypes
 from synapse.api.errors import FederationError
 
 from . import database, patience
@@ -224,15 +225,28 @@ class WholeStates:
             return attempt.context
         state, is_stored = await states.store(join.room_id, fetched)
         is_stored = is_stored and bool(attempt or not proof.doubted)
+        if doubted and self._config.refuses_unverified:
+            is_stored, doubted = False, {}
         await self._pending.note([pending], "unverified" if doubted else proof.outcome(is_stored))
         return await self._hs.get_state_handler().compute_event_context(
             join, state_ids_before_event=state | doubted, partial_state=False
         )
 
     async def _doubted_entries(self, given, proven: dict, proof: Proof) -> dict:
-        """The contact's entries that only the witnesses may have rejected. None lifts a ban."""
-        doubted = set(proof.doubted)
-        entries = {key: it for key, it in given.items() if it in doubted} if doubted else {}
-        replaced = await self._store.get_events_as_list([proven[it] for it in entries.keys() & proven])
-        bans = {(it.type, it.state_key) for it in replaced if it.content.get("membership") == "ban"}
-        return {key: it for key, it in entries.items() if key not in bans}
+        """The contact's members that Synapse accepts, and that the witnesses reject but doubt.
+
+        None takes the place of a proven entry, unless that is its user's own leave.
+        """
+        doubted, entries = set(proof.doubted), {}
+        named = doubted.intersection(given.values()) if doubted else ()
+        for event in await self._store.get_events_as_list(named, allow_rejected=False):
+            key = (event.type, event.state_key)
+            if event.type == EventTypes.Member and await self._is_vacant(proven.get(key)):
+                entries[key] = event.event_id
+        return entries
+
+    async def _is_vacant(self, membership: str | None) -> bool:
+        if membership is None:
+            return True
+        event = await self._store.get_event(membership, allow_none=True)
+        return bool(event) and event.membership == "leave" and event.sender == event.state_key

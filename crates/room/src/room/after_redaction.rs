@@ -5,7 +5,7 @@
 
 use hashbrown::HashSet;
 use roomstate_event::EventId;
-use roomstate_rules::Membership;
+use roomstate_rules::Rule;
 
 use crate::{Log, Position, Room};
 
@@ -20,8 +20,8 @@ impl<L: Log> Room<L> {
         redacted.map(|it| self.id_at(it)).filter(|it| *it != self.create_id()).collect()
     }
 
-    /// The first `limit` rejected state events that Synapse may have accepted: invites that cite
-    /// redacted power levels, and all that has one of those in its auth chain.
+    /// The first `limit` rejected state events that Synapse may have accepted: invites that lack
+    /// only the level of redacted power levels, and all that has one of those in its auth chain.
     pub fn doubted_rejections(&self, limit: usize) -> Vec<EventId> {
         let targets = self.dag.redactions.obeyed_targets().filter_map(|id| self.position(id));
         let is_redacted_levels =
@@ -33,8 +33,9 @@ impl<L: Log> Room<L> {
         let later = levels.iter().min().into_iter().flat_map(|first| first.until(self.end()));
         let mut doubted = HashSet::new();
         let is_doubted = |&event: &Position| {
-            let is_invite = self.membership_at(event) == Some(Membership::Invite);
-            let raises_doubt = |it| doubted.contains(&it) || (is_invite && levels.contains(&it));
+            let lacks_only_level = self.verdict_at(event) == Err(Rule::InvitePower);
+            let raises_doubt =
+                |it| doubted.contains(&it) || (lacks_only_level && levels.contains(&it));
             self.auth_events_at(event).any(raises_doubt) && doubted.insert(event)
         };
         let rejected =

@@ -251,7 +251,11 @@ async fn explanation(
     Query(focus): Query<explain::Focus>,
 ) -> Reply<Explanation> {
     let at = At::Event(parse_event_id(&place.at.unwrap_or_default())?);
-    focus.explain(&archive.reader(room_id, Age::Any).await?, at, None).await.map(Json)
+    let reader = archive.reader(room_id, Age::Any).await?;
+    let mut found = focus.explain(&reader, at.clone(), None).await?;
+    let compare = move |opened: &mut OpenedRoom| Ok(opened.is_stored_wrongly(at.events())?);
+    found.contradicts_store |= reader.with_opened(compare).await?;
+    Ok(Json(found))
 }
 
 async fn all_resets(State(archive): Shared, Path(room_id): Path<String>) -> Reply<Resets> {

@@ -17,6 +17,7 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::Resident;
+use crate::rooms::require_not_left_behind;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const MAX_DOUBTED: usize = 10_000;
@@ -66,6 +67,8 @@ pub(super) async fn serve_join_proof(
         return Err(MatrixError::invalid_param("a join proof is about `heads`"));
     };
     if query.assumed {
+        // A homeserver must be able to tell a witness that is behind from one that will stay so.
+        room.run(Priority::Join, require_not_left_behind).await?;
         let attesting = resident.witness.attest(&room, at.events().into(), asker);
         if let Some(signed) = pulling_if_slow(&resident, &room, &query, attesting).await? {
             let attestation = base64::encode(signed.to_bytes());
