@@ -8,8 +8,8 @@ One cluster with one judge was not tried. Each judge knows its own servers and w
 compare the result against. The price is two modules that start servers. On two records of `f13052e7`, the judge before and after the move judged the same number of
 cases in each check. They differ in six cases, all excused: five refusals by wiped servers, and one message whose content went with its only disk.
 
-**False alarms.** Five kinds are excused, each only with its evidence in the record. Those two records had none of the other three kinds, whose rules are
-tested only on records written by hand. The least certain is the message whose content comes late: the record shows that a blank copy exists, but not that the reader's server got it.
+**False alarms.** Four kinds are excused, each only with its evidence in the record. Those two records had neither of the other two kinds, whose rules are
+tested only on records written by hand. A fifth excuse, for a message whose content comes late, was taken out after a review: the record shows that a blank copy exists, but not that the reader's server got it.
 
 **Self-tests in CI.** They use fixed records, since the outcome depends on the record. On one of 60 seconds, which is now stored (2 MB), the judge of `staged` caught all 112
 planted faults. On one of 25 seconds, tried for its size, it missed the stale member and the member that moves back. Both plants repeat an answer from the middle of the run,

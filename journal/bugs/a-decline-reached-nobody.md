@@ -2,7 +2,7 @@
 
 **How it showed.** Once the inviter had left, a decline failed although the room's owner was up. After one had failed in a partition, each new invite got 200, and its user was shown none.
 
-**Found by.** A model that followed up other testers' leads, and a model that checked a record of all clients against the promises.
+**Found by.** A model that followed up the leads of earlier checks, and a model that checked a record of all clients against the promises.
 
 **Cause.** A decline went only to the inviter, unless our old copy had the invite. And an invite that was in force was not delivered again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `/event` asked for another try for 40 s, with all witnesses up.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** A witness that is asked to sign an event waits for it, and never denies it.
 

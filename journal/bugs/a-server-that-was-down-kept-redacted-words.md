@@ -2,7 +2,7 @@
 
 **How it showed.** In a room of version 10 it gave the words, and said `caught_up: true`.
 
-**Found by.** A model that followed other testers' leads.
+**Found by.** A model that followed the leads of earlier checks.
 
 **Cause.** A redacted redaction names no target. Its server was asked for that only if the history visibility had hidden it.
 

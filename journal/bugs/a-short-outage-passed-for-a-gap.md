@@ -2,7 +2,7 @@
 
 **How it showed.** Synapse's proxy gave 502 for nine seconds as a catch-up began. All events came, and the room had no certificates.
 
-**Found by.** A model that followed other testers' leads.
+**Found by.** A model that followed the leads of earlier checks.
 
 **Cause.** That nothing had come during the patience counted as a gap, although no request had been answered.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It was out of reach when both residents started. After 125 seconds its messages had not come, and both said `caught_up: true`.
 
-**Found by.** A model that followed other testers' leads.
+**Found by.** A model that followed the leads of earlier checks.
 
 **Cause.** The greeting that ends Synapse's back-off was sent once, whatever came of it.
 

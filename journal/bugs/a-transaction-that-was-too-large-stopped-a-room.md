@@ -2,7 +2,7 @@
 
 **How it showed.** The same 1.2 MB were sent again and again to a proxy with nginx's default limit, and nothing later.
 
-**Found by.** A model that followed other testers' leads.
+**Found by.** A model that followed the leads of earlier checks.
 
 **Cause.** Every failure led to the same batch.
 

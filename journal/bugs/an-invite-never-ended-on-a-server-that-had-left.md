@@ -2,7 +2,7 @@
 
 **How it showed.** The owner took it back, and the client kept it. A decline got 200, and the room kept the invite.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** Only the room's state had that invite, and the server followed the room no more.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** The power levels changed twice while the policy server signed a message. It got 200, and had no such signature.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** After two signings any event was admitted without one, so that a busy room could hold up no ban.
 

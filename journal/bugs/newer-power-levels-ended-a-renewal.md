@@ -2,7 +2,7 @@
 
 **How it showed.** Two changes of the levels got 429 while a replica was down. 138 of 200 bans were never sent again.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** The event of a failed request was sought only as the present entry, at each try anew.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It took a lost room, a room that one replica had deleted, or a member without witnesses. After 70 seconds the healthy room still lacked its ban.
 
-**Found by.** A model that followed other testers' leads.
+**Found by.** A model that followed the leads of earlier checks.
 
 **Cause.** Any error with a retry hint was passed on, also one that no retry mends.
 

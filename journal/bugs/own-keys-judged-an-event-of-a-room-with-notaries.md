@@ -2,7 +2,7 @@
 
 **How it showed.** The same lines resolved with the create event first, and got "bad signature" with it last.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** Without its room, an event was refused by the server's own keys, which need not count there.
 

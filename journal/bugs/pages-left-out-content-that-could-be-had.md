@@ -3,7 +3,7 @@
 **How it showed.** The server had got five messages without content while it was out of the room. Pages lacked them, and `/sync`
 gave them 8 s later, newest first.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** Their content was asked for only in the next round.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With 81 forward extremities the current state had lost a ban, and `resets` gave none.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** It looked at the parents of the next event, and not at all forward extremities.
 

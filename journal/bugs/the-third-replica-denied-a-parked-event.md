@@ -2,7 +2,7 @@
 
 **How it showed.** Two replicas gave 409 for an event that lacked its key, and the third gave 404 for good.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** Parked events were fetched only when a replica's list of rooms had changed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An answer whose event had no signatures passed without that remark.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** The field was named only if it differed from the certificate's copy, which has none.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A display name that the policy server had refused got 200 with `via`, and was in the state.
 
-**Found by.** A model that followed up other testers' leads.
+**Found by.** A model that followed up the leads of earlier checks.
 
 **Cause.** Such an event was treated like that of a server outside the room.
 

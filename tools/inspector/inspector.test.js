@@ -117,7 +117,8 @@ test("a server lists the state resets of a room", () =>
   visit(server.page({ room: tangle.room }), async (page) => {
     const { resets } = await tangle.ask("resets");
     await page.getByRole("button", { name: "State resets" }).click();
-    await page.getByText(resets[0].why).first().waitFor();
+    // The explanation beside the list may have the same words.
+    await page.locator(".reset").getByText(resets[0].why).first().waitFor();
     assert.equal(await page.locator(".reset").count(), resets.length);
   }));
 
@@ -302,7 +303,8 @@ test("the list of resets follows the room, and its repairs can be sent as they s
     await page.getByText("Events have come since").waitFor();
     await open("Events");
     await open("State resets");
-    await page.getByText(resets[0].why).first().waitFor();
+    // The explanation beside the list may have the same words.
+    await page.locator(".reset").getByText(resets[0].why).first().waitFor();
     const [shown, repairs] = [await page.locator(".reset li").allTextContents(), resets.flatMap((it) => it.repairs)];
     assert.ok(repairs.length > 0 && shown.length === repairs.length);
     repairs.forEach((it, n) => assert.ok(shown[n].includes(it.type) && shown[n].endsWith(JSON.stringify(it.content))));

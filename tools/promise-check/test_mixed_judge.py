@@ -142,14 +142,12 @@ def lost_content(home="S1", kept=None, shown_elsewhere=False):
     return story
 
 
-def late_content(is_blank_somewhere=True, is_redacted=False):
+def late_content():
     story = Story("joined")
     first, second = (story.event(name, 10, "a@S2", MESSAGE, value="words") for name in ("$first", "$second"))
     story.sync(11, "a@S1", [second])
     story.sync(12, "a@S1", [first])
-    if is_redacted:
-        story.call("redact", 20, "a@S2", "silent", target="$first")
-    story.call("export", 102, "op@R1", items=[[*first[:3], None] if is_blank_somewhere else first])
+    story.call("export", 102, "op@R1", items=[[*first[:3], None]])
     return story
 
 
@@ -163,11 +161,11 @@ def refused_retry(server="S1", what="empty", lost_at=20, joined_at=40):
     return story
 
 
-def refused_join(wiped="S1", lost_at=20):
+def refused_join(wiped="S1", lost_at=20, refuser="S1"):
     story = Story("shared")
     story.event("$invite", 10, "c@S1", MEMBER, "@c:S2", "invite")
     story.lose_disk(wiped, lost_at)
-    story.call("member", 30, "c@S2", 403, change="join", target="@c:S2")
+    story.call("member", 30, "c@S2", 403, f"{refuser} refuses", change="join", target="@c:S2")
     return story
 
 
@@ -207,12 +205,12 @@ class SelfTest(unittest.TestCase):
         self.assert_narrow(lost_invite, {51}, {"inviter": "R1"}, {"copied": 20}, {"is_revoked": True})
         self.assert_narrow(lost_content, {47}, {"home": "R1"}, {"kept": "words"}, {"shown_elsewhere": True})
 
-    def test_a_message_whose_content_came_late_may_be_out_of_order(self):
-        self.assert_narrow(late_content, {45}, {"is_blank_somewhere": False}, {"is_redacted": True})
+    def test_a_blank_copy_elsewhere_excuses_no_message_that_is_out_of_order(self):
+        self.assertEqual(list(Judge(late_content().record()).broken), ["45: /sync gives events in order"])
 
     def test_a_wiped_server_may_refuse_until_it_has_joined_again(self):
         self.assert_narrow(refused_retry, {15}, {"server": "R1"}, {"what": "old"}, {"lost_at": 5}, {"joined_at": 25})
-        self.assert_narrow(refused_join, {148}, {"wiped": "V1"}, {"lost_at": 5}, {"lost_at": 35})
+        self.assert_narrow(refused_join, {148}, {"refuser": "V1"}, {"wiped": "V1"}, {"lost_at": 5}, {"lost_at": 35})
         self.assert_narrow(unknown_room, {6}, {"contact": "S2"}, {"contact": "R1", "wiped": "R1"}, {"lost_at": 35})
 
 

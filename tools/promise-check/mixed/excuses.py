@@ -1,9 +1,9 @@
-"""Five kinds of thing that look like a broken promise, and are none. Each needs evidence in the record, and the report counts its uses.
+"""Four kinds of thing that look like a broken promise, and are none. Each needs evidence in the record, and the report counts its uses.
 
 `test_mixed_judge.py` has each kind, beside the real faults that are most like it.
 """
 from .evidence import Evidence
-from .record import DUMMY, IN_DOUBT, MEMBER, MESSAGE, NEVER, Line
+from .record import DUMMY, IN_DOUBT, MEMBER, NEVER, Line
 
 DELIVERY_SECONDS = 5
 
@@ -50,12 +50,15 @@ class Excuses(Evidence):
         """Whether a resident without replicas has lost what it had then."""
         return (server, room) not in self.memberships and self.lost_disk(server, at, NEVER)
 
-    def event_went_with_its_disk(self, server: str, room: str, name: str | None) -> bool:
+    def event_went_with_its_disk(self, server: str, room: str, name: str | None, true: str | None) -> bool:
         if not name or name in self.rooms[room].events:
             return False
         showings = [line for line, _, items in self.seen if any(it[0] == name for it in items)]
         is_lost = {it["server"] for it in showings} == {server} and all(self.kept_no_copies(server, room, it["t1"]) for it in showings)
-        return self.excuse("an event went with its only disk", is_lost)
+        # An entry that was set after the loss should have reached the client.
+        set_at = self.rooms[room].events[true]["at"] if true else 0
+        is_older = any(it["servers"] == [server] and set_at < it["t0"] for it in self.disks)
+        return self.excuse("an event went with its only disk", is_lost and is_older)
 
     def invite_went_with_its_disk(self, user: str, room_id: str) -> bool:
         room, target = self.rooms[room_id], self.user_id(user)
@@ -72,13 +75,6 @@ class Excuses(Evidence):
         holders = {line["server"] for line, _, items in self.seen if any(it[0] == name and it[3] for it in items)}
         return self.excuse("content went with its only disk", holders <= {home})
 
-    # A message that came without its content comes again with it: promise 27.
-
-    def content_came_late(self, room: str, name: str) -> bool:
-        """Whether a server that could have passed the message on has it without its content, although nobody has redacted it."""
-        is_blank = room in self.hidden and name not in self.targets and any([name, MESSAGE, None, None] in it["items"] for it in self.of("export", good=True))
-        return self.excuse("a message's content came late", is_blank)
-
     # A wiped server without replicas knows no room until it has joined again: promise 19.
 
     def forgot_room(self, server: str, knew_at: float, refusal: Line) -> bool:
@@ -90,7 +86,8 @@ class Excuses(Evidence):
 
     def forgot_invite(self, invite: str, join: Line) -> bool:
         made, inviter = self.rooms[join["room"]].events[invite]["at"], self.sender(join["room"], invite)[1]
-        return any(self.forgot_room(server, made, join) for server in (join["server"], inviter))
+        is_inviter_s = join["code"] == 404 or self.servers[inviter]["name"] in join.get("error", "")
+        return self.forgot_room(join["server"], made, join) or is_inviter_s and self.forgot_room(inviter, made, join)
 
     def contacts_forgot_room(self, join: Line) -> bool:
         """Whether a join got 404, and each contact that the error names was wiped since the room was made."""

@@ -54,7 +54,7 @@ class Streams(Excuses):
                     for name, kind, _, value in it["items"]:
                         self.check(45, "/sync gives each event once", name not in view["run"], line, room=room_id, event=name, first=view["run"].get(name))
                         if room and name in room.events:
-                            self.check(45, "/sync gives events in order", not view.get("past", 0) & room.bit[name] or view.get("epoch") != view["limited"] or name in view["run"] or value and self.content_came_late(room_id, name), line, room=room_id, event=name)
+                            self.check(45, "/sync gives events in order", not view.get("past", 0) & room.bit[name] or view.get("epoch") != view["limited"] or name in view["run"], line, room=room_id, event=name)
                             view["past"], view["epoch"] = (view.get("past", 0) if view.get("epoch") == view["limited"] else 0) | room.past[name], view["limited"]
                         view["run"][name], view["shown"][name] = line["t1"], (line["t1"], value)
             for room_id, view in views.items():
@@ -67,7 +67,7 @@ class Streams(Excuses):
                     continue
                 own = {key: name for key, name in view["state"].items() if name}
                 differing = {key: (own.get(key), finals[user][room_id].get(key)) for key in {*own, *finals[user][room_id]} if own.get(key) != finals[user][room_id].get(key)}
-                self.check(51, "/sync builds the true state", all(self.event_went_with_its_disk(user[2:], room_id, name) for name, _ in differing.values()), f"{user} {room_id} {differing}")
+                self.check(51, "/sync builds the true state", all(self.event_went_with_its_disk(user[2:], room_id, *names) for names in differing.values()), f"{user} {room_id} {differing}")
                 if room_id in self.setup["rooms"]:
                     self.check(51, "/sync ends with a good status", view["status"] == {"caught_up": True, "unavailable": None}, f"{user} {room_id} {view['status']}")
                 filled, is_whole = {it[0] for line in fills[user, room_id] for it in line["items"]}, all(line["whole"] for line in fills[user, room_id])
