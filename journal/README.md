@@ -366,6 +366,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A backup of a damaged file got 200](bugs/a-backup-of-a-damaged-file-got-200.md).
 - [One user's request stopped all of a member's sends in a room for good](bugs/a-bad-event-blocked-a-members-outbox.md).
 - [A ban was undone that came while dummy events went before its sender's own ban](bugs/a-ban-amid-the-merges-was-undone.md).
+- [After a lost disk, `/sync` gave a ban a second time without `limited`](bugs/a-ban-came-twice-without-limited.md).
 - [On a member, a ban ended only the last of two invites](bugs/a-ban-ended-one-of-two-invites-on-a-member.md).
 - [A server showed a ban and did not obey it, because the ban failed in the replay of unmerged events](bugs/a-ban-failed-only-in-the-replay.md).
 - [A member without power could make the admin's next ban get 200 and never exist](bugs/a-ban-got-200-and-was-never-made.md).
@@ -459,6 +460,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stranger split a room with a key document that only its first reader could parse](bugs/a-key-document-split-a-room.md).
 - [A resident that Synapse had kicked behind a gap stayed joined](bugs/a-kick-behind-a-gap-went-unnoticed.md).
 - [A kick was called undone although its user was still out of the room](bugs/a-kick-beside-a-ban-was-called-undone.md).
+- [A member's last user could never scroll back, if its kick had crossed a message](bugs/a-kick-beside-a-message-stopped-a-member-s-pages.md).
 - [A member's kick of a moderator undid a ban that the member had shown](bugs/a-kick-in-a-crowd-undid-a-ban.md).
 - [A kicked moderator's unban on a far branch had a banned user's message shown](bugs/a-kicked-moderator-s-unban-showed-a-message.md).
 - [A pushed knock and its withdrawal behind a far leave got 503 for as long as the room was quiet](bugs/a-knock-behind-a-far-leave-is-put-off.md).
@@ -617,6 +619,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A restored backup's join overwrote the later one that a replica had](bugs/a-restored-join-overwrote-a-later-one.md).
 - [After a lost disk, a member gave clients the state at its join, and words that it had redacted](bugs/a-restored-member-answered-from-its-past.md).
 - [After a restore, a member sent a retried message twice](bugs/a-restored-member-sent-a-retry-again.md).
+- [After an old disk, `accept-loss` and a restart, a member answered 503 for good](bugs/a-restored-member-stayed-shut-after-a-restart.md).
 - [A restored server never became ready if its only source had been let into a closed room since the backup](bugs/a-restored-server-never-asked-for-an-offer.md).
 - [A server that was catching up obeyed a banned moderator's redaction](bugs/a-restored-server-obeyed-a-banned-moderator.md).
 - [A restored server pulled a backdated join from a server whose ban it held](bugs/a-restored-server-pulled-from-a-banned-one.md).
@@ -826,6 +829,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One hostile resident emptied a member's gap, or filled it with history](bugs/one-resident-emptied-a-members-gap.md).
 - [One lying resident left a member's client with a false entry](bugs/one-resident-hid-a-reset-from-a-member-s-clients.md).
 - [One lying resident made a member's `entries` endless](bugs/one-resident-made-entries-endless.md).
+- [One room's loss, or one restored membership, refused every user's first sync](bugs/one-room-s-loss-refused-every-first-sync.md).
 - [One member room that was out of reach delayed every sync by 30 to 110 seconds](bugs/one-silent-room-delayed-every-sync.md).
 - [One stranger that tried many rooms could end the fetching of an honest far side](bugs/one-stranger-took-the-scratch-space-of-others.md).
 - [A member acknowledged an event on one witness's word, and the event never reached the room](bugs/one-witness-acknowledged-an-event.md).

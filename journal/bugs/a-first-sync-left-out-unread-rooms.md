@@ -7,10 +7,13 @@ plain restart.
 
 **Cause.** Only the list of rooms asked whether the index could be believed.
 
-**Fix.** A first sync asks the same. It names a room whose log has the user's join as `unavailable`, and gets 503 while a loss may
-have taken that join. Later syncs go on, and `not_covered` names every room in doubt.
+**Fix.** A first sync asks the same. It names a room whose log has the user's join as `unavailable`. The local stream's
+`not_covered` names every room in doubt.
 
 **Test.** `tools/known-issues`: `stream-does-not-leave-out-a-room-with-a-loss`,
 `stream-does-not-leave-out-a-room-after-a-restart`.
 
-**Cost.** While a room has an open loss, users who are not known to be in it get no first sync.
+**Cost.** Matrix's `/sync` cannot name a room to somebody who may be a stranger. If a loss has taken the user's join, that room
+comes with a later sync, and `/joined_rooms` gets 503 meanwhile.
+
+**Not taken.** 503 for such a first sync. It was built, and [locked everybody out](one-room-s-loss-refused-every-first-sync.md).

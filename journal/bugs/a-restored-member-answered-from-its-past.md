@@ -14,8 +14,8 @@ gets no mark, and the gate holds its routes.
 
 **Test.** `tools/known-issues`: `emptied-member-gives-no-old-state`, `restored-replica-shows-no-words-that-it-has-redacted`.
 
-**Cost.** After a loss, older events come from residents. While a member is restored, lists of rooms and first syncs get 503, and
-so do strangers to that room. If its witnesses are gone for good, the operator has to forget the join.
+**Cost.** After a loss, older events come from residents. Until a restored member is confirmed or the loss is accepted, lists
+of rooms get 503, and so do strangers to that room.
 
 **Not taken.** Waiting for the gap: it may stay open for long, and the room would be shut meanwhile. Emptying the timeline at
 every loss: two tests of the gate rightly want it back if nothing was missed.

@@ -162,7 +162,9 @@ impl Following {
             }
             let looked = changes.wait_for(|it| it.looks > looks).await;
             // Only a look at the room as it was asked for can fail a request.
-            let looked = looked.ok().filter(|it| !it.is_wanted || self.member(room_id).is_some());
+            let is_members = self.member(room_id).is_some();
+            let looked =
+                looked.ok().filter(|it| !it.is_wanted || is_members && it.marked == version);
             looked.and_then(|it| it.failure.clone()).map_or(Ok(()), Err)?;
         }
         progress.borrow().failure.clone().map_or(Ok(()), Err)

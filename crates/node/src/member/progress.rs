@@ -235,6 +235,7 @@ impl Progress {
                 other.certificate.is_some(),
             )
             || self.own != other.own
+            || (self.last_loss, self.is_restored) != (other.last_loss, other.is_restored)
             || self.outdates_state_files != other.outdates_state_files
     }
 

@@ -13,6 +13,11 @@ impl Member {
         view.progress.last_loss < Some(loss) || view.progress.is_restored
     }
 
+    /// Whether it is restored, and the operator has not accepted that its users' joins may have been lost.
+    pub fn may_have_lost_users(&self) -> bool {
+        self.is_restored() && newest_loss(&self.services.context) > 0
+    }
+
     /// Waits until it no longer [is restored](Self::is_restored).
     pub async fn until_recovered(&self) {
         let mut views = self.view.subscribe();
@@ -35,7 +40,7 @@ impl Members {
     }
 }
 
-/// One more than the serial of the newest loss of the whole server, or 0 without one.
+/// One more than the serial of the newest loss of the whole server, or 0 without one. It falls when a loss is accepted.
 pub(super) fn newest_loss(context: &Context) -> u64 {
     context.losses_of_server().map(|it| it.serial + 1).max().unwrap_or_default()
 }
@@ -43,21 +48,19 @@ pub(super) fn newest_loss(context: &Context) -> u64 {
 pub(super) async fn outlive_loss(member: Member) {
     let loss = newest_loss(&member.services.context);
     let doubt = move |_: &Inner, _: &mut _, view: &mut View| {
-        if view.progress.last_loss >= Some(loss) {
-            return Ok(());
+        let is_resident = matches!(view.progress.ending, Some(super::Ending::Resident(_)));
+        if view.progress.last_loss < Some(loss) && !is_resident {
+            (view.progress.is_restored, view.recency) = (true, Default::default());
+            (view.progress.timeline.epoch, view.progress.earlier_epochs) =
+                (rand::random(), Vec::new());
         }
-        view.progress.last_loss = Some(loss);
-        if matches!(view.progress.ending, Some(super::Ending::Resident(_))) {
-            return Ok(());
-        }
-        (view.progress.is_restored, view.recency) = (true, Default::default());
-        (view.progress.timeline.epoch, view.progress.earlier_epochs) = (rand::random(), Vec::new());
-        Ok(())
+        view.progress.last_loss = view.progress.last_loss.max(Some(loss));
+        Ok(view.progress.last_loss)
     };
-    if member.write(doubt).await.is_ok() {
+    if let Ok(doubted) = member.write(doubt).await {
         member.until_up_to_date().await;
         let confirm = move |member: &Inner, database: &mut _, view: &mut View| {
-            let is_due = view.progress.last_loss == Some(loss)
+            let is_due = view.progress.last_loss == doubted
                 && std::mem::take(&mut view.progress.is_restored);
             // A gap may have redactions that this server has acknowledged, and may stay open for long.
             match is_due && view.progress.gaps.iter().any(Option::is_some) {

@@ -200,7 +200,7 @@ impl Users {
         let is_joined = known.as_ref().is_some_and(UserRoom::is_joined);
         let member = self.host.member(room_id).filter(Member::is_in_charge);
         let newer = match (&member, self.rooms.get(room_id)) {
-            (Some(member), _) if member.is_restored() => {
+            (Some(member), _) if member.may_have_lost_users() => {
                 return Ok(Some(match is_joined {
                     true => Doubt::Behind { is_join: true, failure },
                     false => Doubt::MayHaveLost(failure),

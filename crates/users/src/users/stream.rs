@@ -8,6 +8,8 @@ use futures::{FutureExt, StreamExt, stream};
 use roomstate_event::RoomId;
 use roomstate_matrix::Stripped;
 use roomstate_node::JobError;
+use roomstate_node::member::Member;
+use roomstate_protocol::Timers;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Users;
@@ -130,6 +132,17 @@ impl Users {
 
     /// Lets a user see what that user has just done. A first answer should have all rooms, too.
     async fn settle_rooms_of(&self, following: &Following, user: &str, since: Since) {
+        if since.serial().is_none() {
+            let members =
+                self.host.member_rooms().into_iter().filter_map(|it| self.host.member(&it));
+            let recovering = members.filter(Member::may_have_lost_users).map(async |member| {
+                member.until_recovered().await;
+                following.settle(member.room_id()).await
+            });
+            let _ =
+                timeout(Timers::DEFAULT.feed.member_stale, join_all(Vec::from_iter(recovering)))
+                    .await;
+        }
         let rooms = match since {
             Since::Serial(_) => following.index.room_ids_of(user),
             _ => following.room_ids(),
@@ -147,9 +160,10 @@ impl Users {
                 Doubt::Behind { is_join: true, failure } => {
                     rooms.push(UserRoom::unavailable(room_id, failure));
                 }
-                Doubt::MayHaveLost(refusal) => return Err(refusal),
-                // The stream gives the room once it is here. It could not take back one that never comes.
-                Doubt::Joining | Doubt::Behind { .. } | Doubt::Unproven => {}
+                // The stream gives the room once it is here, and could not take back one that never comes.
+                // A refusal would keep every user from all other rooms.
+                Doubt::Joining | Doubt::Behind { .. } | Doubt::MayHaveLost(_) | Doubt::Unproven => {
+                }
             }
         }
         Ok(rooms)
@@ -261,11 +275,13 @@ impl Users {
             _ if !is_new => return Ok(None),
             (_, Some(mark)) if entry.shown().1.is_some() => {
                 let has_news = Some(entry.left.unwrap_or_default()) > since.serial();
+                let may_repeat = follows_loss && earlier.is_none();
                 let marks = (known, mark.clone());
                 let mut span =
                     self.last_span(user, room_id, marks, has_news.then_some(wishes)).await?;
                 // An invite may have taken the place of the last stay's end.
-                span.is_limited |= (span.is_whole_state || !has_news) && has_had_events;
+                span.is_limited |=
+                    may_repeat || (span.is_whole_state || !has_news) && has_had_events;
                 news.span = Some(Arc::new(span));
             }
             // The end of the last stay cannot be read, so the user is told that something is missing.

@@ -289,9 +289,9 @@ impl View for MemberView<'_> {
 
     async fn up_to(&mut self, extent: &Extent, last: EventId) -> Result<Extent> {
         let (fed, _, _) = state_of(extent)?;
-        // Nothing that follows this server's own removal has been given to it.
+        // After this server's own removal, the state is at hand.
         if fed.heads == [last] && self.member.ending().is_some() {
-            return Ok(extent.clone());
+            return Ok(Extent { ends_at_heads: true, ..extent.clone() });
         }
         let finding = self.member.state_at(&At::heads([last])).await?.finding;
         let stored = self.member.stored_event(last).await?.filter(|it| !it.is_backfilled);
