@@ -1,10 +1,12 @@
 """The verified join, and the member servers that it makes."""
+import base64
+import hashlib
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib.federation import API, BUSY, Server, escape, in_room, patiently, require_alike
-from lib.hostile import Hostile, event_id, now_ms
+from lib.hostile import Hostile, canonical, event_id, now_ms
 from lib.joins import (
     NotarisedRoom,
     Reader,
@@ -709,7 +711,47 @@ def acknowledged_event_brings_its_parents_from_a_banned_side():
     room.await_calm(member, 90)
 
 
-run(light=[acknowledged_event_brings_its_parents_from_a_banned_side,
+def member_beside_a_lying_notary(endpoint, lie):
+    """The first of three notaries that the member asks at an endpoint gives the answer `lie`, unless this is the control.
+    The others are too busy for it. It begins once something is added to the list that is returned."""
+    room, has_begun, first = NotarisedRoom(), [], {}
+    member = room.newcomer()
+
+    def meddle(notary, asked):
+        if asked == endpoint and has_begun and not CONTROL:
+            return (200, json.dumps(lie).encode()) if first.setdefault("liar", notary) is notary else (503, b"")
+    with set_up():
+        for notary in room.witnesses:
+            Front(room.links, member, notary).meddle = lambda asked, *_, notary=notary: meddle(notary, asked)
+        room.await_calm(room.let_in(member))
+    return room, member, has_begun
+
+
+@must_hold
+def one_notary_cannot_pass_another_event_off_as_a_retry_s():
+    """A notary tells a member that a transaction ID has made an event of another server. The message must be sent all the same."""
+    lie = {"transactions": [], "next": {"count": 0}, "has_more": False}
+    room, member, has_begun = member_beside_a_lying_notary("sent", lie)
+    with set_up():
+        hashed = hashlib.sha256(canonical([[room.id, member.user, "m.room.message"], "1"])).digest()[:16]
+        lie["transactions"].append([base64.urlsafe_b64encode(hashed).decode().rstrip("="), room.admin.say(room.id)])
+        has_begun.append(member.kill())
+        member.start()
+    member.say(room.id, WORDS, txn_id="1")
+    require(within(15, lambda: WORDS.encode() in room.admin.export(room.id)), "the send gets 200, and the room never has the message")
+
+
+def one_notary_s_word_does_not_acknowledge_an_event():
+    """A notary says that it has saved a member's message, and drops it. The member then loses its disk. The room must have the message."""
+    room, member, has_begun = member_beside_a_lying_notary("deliver", {"saved": 64})
+    has_begun.append(True)
+    event = member.say(room.id)
+    member.wipe()
+    require(within(10, lambda: room.admin.state(room.id, event).status == 200), "no server has the acknowledged message")
+
+
+run(light=[one_notary_cannot_pass_another_event_off_as_a_retry_s, one_notary_s_word_does_not_acknowledge_an_event,
+           acknowledged_event_brings_its_parents_from_a_banned_side,
            retry_is_not_doubled_on_the_word_of_a_notary_that_has_left, continued_join_lets_a_kicked_user_in,
            member_becomes_a_resident_after_its_first_residents_have_gone, second_user_keeps_its_room_when_the_first_joins_again,
            member_gives_no_entry_that_it_has_redacted, state_of_an_earlier_join_keeps_no_redacted_words,

@@ -485,6 +485,9 @@ impl Joins {
             errors::blocking_job(move || rooms.discard(&room_id)).await?;
         }
         self.members.end(room_id, Successor::None).await.map_err(JobError::from)?;
+        if let Some(Ok((_, create))) = join.as_ref().and_then(|it| it.read(SavedJoin::events)) {
+            self.members.erase_own_events(&create).await?;
+        }
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
         let copy = self.rooms.context().folder.current_state_file(room_id);
         let delete = move |records: &mut _| {

@@ -126,6 +126,13 @@ impl Members {
         }
     }
 
+    /// Erases the events that an earlier membership of a room has left.
+    pub(crate) async fn erase_own_events(&self, create: &Pdu) -> Result<(), JobError> {
+        let tables = Tables::of(create);
+        self.services.owed_to_rooms.lock().remove(&RoomId::from(create.room_id()));
+        self.services.context.records.run(move |database| tables.clear(database, OWED)).await
+    }
+
     /// Has a room take what it can now of the events that an earlier membership has left.
     pub(crate) async fn hand_own_events_now(&self, room: &RoomHandle) -> Result<(), JobError> {
         self.services.hand_own_events_to(room).await.map(drop)

@@ -238,18 +238,6 @@ impl Progress {
             || (self.last_loss, self.is_restored) != (other.last_loss, other.is_restored)
             || self.outdates_state_files != other.outdates_state_files
     }
-
-    /// A member that stands at one head, and has had five events.
-    #[cfg(test)]
-    pub fn at_head(id: EventId) -> Self {
-        let seals = vec![Link { id, seal: roomstate_certificate::Hash([0; 32]) }];
-        let stored = serde_json::json!({
-            "join": id, "heads": Checkpoint { create: id, seals },
-            "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
-            "joined_ms": 0, "gaps": [null, null], "residents": [],
-        });
-        serde_json::from_value(stored).unwrap()
-    }
 }
 
 impl Tables {
@@ -413,6 +401,19 @@ pub(super) fn load_all(database: &mut Database) -> io::Result<Vec<(Pdu, Progress
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Progress {
+        /// A member that stands at one head, and has had five events.
+        pub fn at_head(id: EventId) -> Self {
+            let seals = vec![Link { id, seal: roomstate_certificate::Hash([0; 32]) }];
+            let stored = serde_json::json!({
+                "join": id, "heads": Checkpoint { create: id, seals },
+                "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
+                "joined_ms": 0, "gaps": [null, null], "residents": [],
+            });
+            serde_json::from_value(stored).unwrap()
+        }
+    }
 
     #[test]
     fn a_membership_that_damage_has_taken_leaves_its_unconfirmed_events_over() {

@@ -11,6 +11,7 @@ use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
+use roomstate_protocol::join::ChosenBy;
 use roomstate_store::Database;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -38,10 +39,11 @@ pub(crate) struct EarlyList {
 
 impl EarlyList {
     /// The list, if it is whole and no older than the answer to a new question may be.
-    async fn usable(self, member: &Inner) -> Option<Sent> {
+    async fn usable(self, member: &Inner) -> Option<(ServerName, Sent)> {
         let (witness, sent) = self.answer.await.ok()?.ok()?;
         member.require_voice(&witness).await.ok()?;
-        (!sent.has_more && self.asked_at.elapsed() < TIMERS.feed.member_stale).then_some(sent)
+        (!sent.has_more && self.asked_at.elapsed() < TIMERS.feed.member_stale)
+            .then_some((witness, sent))
     }
 }
 
@@ -98,7 +100,14 @@ impl Member {
         let Some(transaction) = transaction else { return Ok(None) };
         match self.read(move |member, database, _| get(member, database, transaction)).await? {
             None => Ok(None),
-            Some((id, None)) => self.own_event(id).await.map(Some),
+            Some((id, None)) => {
+                let event = self.own_event(id).await?;
+                // One notary's word may have listed it. Redaction takes an earlier version's mark away.
+                let is_marked =
+                    Transaction::of(&event).map_or(!event.is_whole(), |it| it == transaction);
+                let is_sure = self.chosen_by() == ChosenBy::Operator;
+                Ok((is_sure || is_marked && event.origin() == self.own_name()).then_some(event))
+            }
             Some((id, Some(refusal))) => Err(MemberError::Refused(id, refusal)),
         }
     }
@@ -130,6 +139,15 @@ impl Member {
         timeout(TIMERS.feed.member_stale, learning).await.map_err(late)
     }
 
+    /// One notary may lie or lag, so another is heard too if one answers soon.
+    async fn second_notary_s_list(&self, first: &ServerName, from: SentPlace) -> Option<Sent> {
+        (self.chosen_by() == ChosenBy::Room).then_some(())?;
+        let others =
+            Policy::new(Vec::from_iter(self.witnesses().filter(|it| it != first)), 1).ok()?;
+        let asking = ask(&self.services, (&others, Some(self)), self.room_id(), from);
+        Some(timeout(TIMERS.feed.feed_silence, asking).await.ok()?.ok()?.1)
+    }
+
     /// Lists the next of the transactions that the witnesses find in our events.
     async fn learn_transactions(&self) -> Result<(), MemberError> {
         let key = self.tables.key([]);
@@ -138,12 +156,16 @@ impl Member {
         let from = row.await?.and_then(|row| serde_json::from_slice(&row).ok());
         let from: SentPlace = from.unwrap_or_default();
         let early = self.listing.lock().early.take();
-        let Sent { mut transactions, mut old_transactions, next, has_more } = tokio::select! {
+        let (witness, Sent { mut transactions, mut old_transactions, next, mut has_more }) = tokio::select! {
             biased;
             Some(sent) = async { early?.usable(self).await } => sent,
-            sent = ask(&self.services, (&self.policy, Some(self)), self.room_id(), from) => sent?.1,
+            sent = ask(&self.services, (&self.policy, Some(self)), self.room_id(), from) => sent?,
         };
         transactions.append(&mut old_transactions);
+        if let Some(second) = Box::pin(self.second_notary_s_list(&witness, from)).await {
+            transactions.extend(second.transactions.into_iter().chain(second.old_transactions));
+            has_more |= second.has_more;
+        }
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
             for (text, event) in transactions {
                 note_accepted(member, database, Transaction::from_text(&text), event)?;
