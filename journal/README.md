@@ -201,6 +201,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [Forgetting a join was confirmed without a copy](bugs/forgetting-a-join-was-confirmed-without-a-copy.md).
 - [One of a room's notaries alone can mislead a member](bugs/one-notary-s-word-decides.md).
+- [The last server in a room could neither talk nor leave, if it had once been a member](bugs/the-last-resident-could-not-talk.md).
 - [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
 - [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).
 - [A large file with its newest events first got 429 for ever](bugs/a-large-file-with-its-newest-events-first-got-429-for-ever.md).

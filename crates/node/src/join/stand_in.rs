@@ -6,13 +6,16 @@
 use std::collections::BTreeSet;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::ClientError;
 use roomstate_protocol::Timers;
 use roomstate_protocol::feed::wire::{Delivery, Receipt};
 
-use super::Joins;
+use super::{Joins, MAX_CONTACTS, refusals};
+use crate::rooms::other_servers;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 
 /// How many of the room's other residents are asked when no witness or contact answers.
@@ -39,9 +42,23 @@ impl Joins {
         if self.is_saved_by_any(&those_in(&room, residents).await?, event).await {
             return Ok(());
         }
+        if self.is_last_resident(&room, event).await? {
+            return Ok(());
+        }
         Err(JobError::overloaded(
             "no other server has saved a copy. To do without, join with `until: resident`",
         ))
+    }
+
+    /// Whether there is nobody to wait for: each other server of the room, if any, is a member or speaks only Matrix.
+    async fn is_last_resident(&self, room: &RoomHandle, event: &Pdu) -> Result<bool, JobError> {
+        let others = room.run_admitted(Priority::Live, other_servers).await?;
+        let lacks_room = async |name: &ServerName| {
+            let answer = refusals::ask(&self.parts.client, name, event).await;
+            matches!(answer, Err(ClientError::Refused(it)) if matches!(&*it.errcode, "M_NOT_FOUND" | "M_UNRECOGNIZED"))
+        };
+        Ok(others.len() <= MAX_CONTACTS
+            && !join_all(Vec::from_iter(others.iter().map(lacks_room))).await.contains(&false))
     }
 
     async fn is_saved_by_any(&self, servers: &BTreeSet<ServerName>, event: &Pdu) -> bool {
