@@ -187,13 +187,20 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A liar replaced proven entries by doubted ones](bugs/a-liar-replaced-proven-entries-by-doubted-ones.md).
 - [A new key under an old ID cut a server off](bugs/a-new-key-under-an-old-id-cut-a-server-off.md).
 - [A client could not get rid of another server's invite](bugs/a-client-could-not-get-rid-of-an-invite.md).
+- [A contact whose last user had left stopped all sends for good](bugs/a-contact-that-had-left-stopped-all-sends.md).
+- [A crossing lifted a ban by merging a message that Synapse had long stored](bugs/a-crossing-merged-a-message-and-lifted-a-ban.md).
 - [After damage to `server.db` and `accept-loss`, joined users had no rooms for good](bugs/a-damaged-index-took-a-user-s-rooms.md).
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
+- [A forged demotion had a true redaction ignored for good](bugs/a-forged-state-voided-a-true-redaction.md).
 - [A new account inherited the rooms of a lost one](bugs/a-new-account-inherited-a-lost-one-s-rooms.md).
 - [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).
 - [A joined user's join got 503 for good once the other servers had vanished](bugs/a-repeated-join-waited-for-vanished-servers.md).
+- [A stuck resident that restarted before its Synapse lifted a ban there](bugs/a-restart-freed-a-stuck-resident-s-sends.md).
 - [After one unusual join, the small certificate held a whole chain of memberships](bugs/a-small-certificate-held-a-whole-chain.md).
+- [A withdrawal brought back words that a resolved redaction had removed](bugs/a-withdrawal-brought-redacted-words-back.md).
+- [A withdrawn state stayed in force through a copy of it](bugs/a-withdrawn-state-lived-on-in-a-copy.md).
 - [On a member that had left, a local user's invite never ended](bugs/an-invite-never-ended-on-a-server-that-had-left.md).
+- [An event that Synapse held only as an outlier passed for delivered](bugs/an-outlier-passed-for-delivered.md).
 - [A few filtered pages stopped a room for everybody](bugs/filtered-pages-stopped-a-room.md).
 - [After a crash during a join, the user's leave got 200 and the user stayed](bugs/a-leave-after-an-interrupted-join-was-not-made.md).
 - [A member's client stayed in a room for good, if its ban had crossed its new join](bugs/a-removed-member-asked-under-heads-that-it-could-not-read.md).
@@ -201,6 +208,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [Forgetting a join was confirmed without a copy](bugs/forgetting-a-join-was-confirmed-without-a-copy.md).
 - [One of a room's notaries alone can mislead a member](bugs/one-notary-s-word-decides.md).
+- [One hostile witness stopped all of a resident's sends](bugs/one-witness-stopped-all-sends.md).
 - [The last server in a room could neither talk nor leave, if it had once been a member](bugs/the-last-resident-could-not-talk.md).
 - [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
 - [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).

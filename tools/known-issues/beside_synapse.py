@@ -239,6 +239,19 @@ def stuck_room_asks_the_newcomer_that_has_its_missing_event():
     require(within(30, lambda: newcomer.call(in_room(room, "join"), join).status == 200), "B cannot join, and A does not ask it for the parent")
 
 
+@must_hold
+def message_sent_in_a_partition_reaches_synapse_after_the_crossing():
+    """While A and its source are cut apart, A's user speaks, and Synapse purges that message's parent. In the control nothing is purged."""
+    with set_up():
+        home, server, room = shared_room(patience=2)
+        unreachable(home, server)
+        said = server.say(room)
+        CONTROL or make_gap(home, room, [])
+        unreachable()
+        await_state(server, room, home.tell(room))
+    await_event(home, said, 90)
+
+
 def require_backlog_to_arrive(**settings):
     with set_up():
         home, server, room = shared_room()
@@ -615,4 +628,5 @@ run([event_sent_before_a_crossing_is_kept, gap_hides_no_earlier_messages, backlo
      backlog_reaches_a_synapse_with_its_default_limits, event_sent_in_a_partition_outlasts_the_crossing,
      source_cannot_forge_our_user_s_power_levels, waiting_redaction_hides_its_target, withdrawal_shows_no_message_of_a_banned_server,
      stuck_room_asks_the_newcomer_that_has_its_missing_event,
+     message_sent_in_a_partition_reaches_synapse_after_the_crossing,
      synapse_gets_everything_across_outages_purges_and_withdrawals, withdrawal_keeps_the_messages_between_two_gaps], seconds=240)

@@ -168,6 +168,7 @@ def add_moderator_and_troll(home, room):
     return troll, lambda: (home.do(room, "ban", moderator, user_id=troll), home.send(room, LEVELS, levels, ""))
 
 
+@must_hold
 def restarted_stuck_resident_lifts_no_ban():
     """A is stuck behind its contact, and refuses messages. Both are restarted, and A is up first. Its user's message must not lift a
     ban on Synapse. In the control Synapse is up first."""
@@ -208,6 +209,7 @@ def source_behind_proxy():
     return home, server, room, front
 
 
+@must_hold
 def crossing_lifts_no_ban_for_a_delivered_message():
     """Synapse stores A's message, and A goes down before Synapse has shown it. Within a gap a moderator bans a troll and is demoted.
     A comes back and crosses the gap, and no user of A's does anything. In the control Synapse shows the message first."""
@@ -229,6 +231,7 @@ def crossing_lifts_no_ban_for_a_delivered_message():
     require(found == ("ban", "ban"), f"the banned user's membership is {found[0]} on Synapse, and {found[1]} on A")
 
 
+@must_hold
 def forged_state_voids_no_redaction():
     """A source forges a moderator's demotion in the state after a gap, so that A ignores that user's redaction. The missing event comes,
     and the operator withdraws the assumption. In the control the state is the true one."""
@@ -261,6 +264,7 @@ def forged_state_voids_no_redaction():
     require(within(10, lambda: not content(server, room, secret)), "the history is whole, and the redacted message is still served")
 
 
+@must_hold
 def withdrawal_brings_no_redacted_words_back():
     """A gap is filled, and A obeys a moderator's redaction from within it. Later that user is kicked, and the operator withdraws the
     assumption. In the control the user stays."""
@@ -279,6 +283,7 @@ def withdrawal_brings_no_redacted_words_back():
     require(within(10, lambda: not content(server, room, secret)), "the redacted message is served again")
 
 
+@must_hold
 def withdrawn_state_is_gone():
     """A's user has an undelivered message from before a withdrawal. The operator assumes a wrong state by hand, and withdraws it. Once
     the gap is filled, the present must be resolved. In the control there is no such message."""
@@ -331,6 +336,7 @@ def witness_that_has_left_stops_no_join():
     require(replies[-1].status == 200, f"three joins get {replies[-1]}")
 
 
+@must_hold
 def contact_that_has_left_silences_nobody():
     """While A is down, the only user of its contact says goodbye and leaves. A's user must be able to go on. In the control A is up."""
     with set_up():
@@ -373,6 +379,7 @@ def require_delivery(home, server, other, room, said, sent):
     require(within(10, lambda: not lacking()), f"of {len(sent)} events, Synapse's timeline lacks {lacking()}, and A lists as undelivered: {owed()}")
 
 
+@must_hold
 def message_that_synapse_made_an_outlier_is_sent_again():
     """A's user sends 30 messages after one of B's, which is down for Synapse's first 25 seconds. In the control B is up."""
     home, server, other, room, said = room_with_unknown_sender()
@@ -380,6 +387,7 @@ def message_that_synapse_made_an_outlier_is_sent_again():
     require_delivery(home.start(), server, other, room, said, sent)
 
 
+@must_hold
 def invite_that_synapse_dropped_is_sent_again():
     """The same for the invite of a user of Synapse's, which it has as an outlier from the start."""
     home, server, other, room, said = room_with_unknown_sender()
@@ -405,6 +413,7 @@ def inspector_sees_a_wrong_stored_state():
     require(bool(ask().json.get("contradicts_store")) == is_wrong, f"it names the new topic: {new.encode() in ask().body}, and no contradiction")
 
 
+@must_hold
 def one_witness_silences_no_resident():
     """In a room with a notary, one of B's witnesses, a plain member, keeps sending messages with
     unknown parents. B's moderator must be able to ban it, at worst after `accept-loss`. In the control it is no witness."""

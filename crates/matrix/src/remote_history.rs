@@ -76,7 +76,21 @@ impl RemoteHistory<'_> {
                 break;
             }
         }
-        answer
+        let (tips, are_all) = answer?;
+        Ok(if self.has_left(&tips).await? { (Vec::new(), false) } else { (tips, are_all) })
+    }
+
+    /// A Synapse whose last user has left still makes templates, but refuses the events that they cite.
+    async fn has_left(&self, tips: &[EventId]) -> Result<bool, ClientError> {
+        let tips = tips.to_vec();
+        let find =
+            move |room: &mut LiveRoom| Ok(tips.into_iter().find(|id| room.position(id).is_none()));
+        let Some(lacking) = self.room.run_admitted(Priority::Live, find).await? else {
+            return Ok(false);
+        };
+        Ok(
+            matches!(self.event(lacking).await, Err(ClientError::Refused(it)) if it.errcode == "M_FORBIDDEN"),
+        )
     }
 
     async fn parents_of_leave(&self, user: &str) -> Result<(Vec<EventId>, bool), ClientError> {

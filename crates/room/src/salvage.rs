@@ -117,7 +117,9 @@ impl Salvage {
             // A redaction that has to wait is judged anew.
             let redaction = self.id_at(position).and_then(|id| room.position(&id));
             return match redaction {
-                Some(it) if !is_provisional => room.judge_for_good(it, target, reach),
+                Some(it) if !is_provisional || reach == crate::Reach::Nobody => {
+                    room.judge_for_good(it, target, reach)
+                }
                 Some(it) if room.has_assumed_events() => room.judge_naming(it, target, reach),
                 _ => Ok(()),
             };

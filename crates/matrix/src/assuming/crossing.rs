@@ -2,15 +2,15 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{ClientError, now_ms};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
-use super::own_events::{known_extremities, stranded, unknown_settings};
+use super::own_events::{first_missed, known_extremities, stranded, unknown_settings};
 use super::state::{fetch_one, fetch_state, is_passing};
-use crate::outbox::queue::first_unconfirmed;
+use crate::outbox::queue::{unconfirmed_entries, unshown};
 use crate::{Matrix, RemoteHistory};
 
 /// After so many cuts with an event at which the source has no state, its extremities are the cut.
@@ -20,11 +20,11 @@ const MAX_CUTS: usize = 4;
 type States = Vec<(EventId, Vec<EventId>)>;
 
 /// Gives a state to those of the source's forward extremities that can be read. The source has had
-/// time to hear of the events before `settled`.
+/// time to hear of the events before `settled`, but had not shown those that are `unconfirmed`.
 pub(super) async fn cross(
     source: RemoteHistory<'_>,
     (tips, are_all): (&[EventId], bool),
-    settled: Position,
+    (settled, mut unconfirmed): (Position, Vec<Position>),
 ) -> Result<(), ClientError> {
     let mut copies = Unchecked::new();
     let lacking = lacking_among(source, tips, &mut copies).await?;
@@ -34,15 +34,17 @@ pub(super) async fn cross(
     }
     let known = HashSet::from_iter(states.iter().flat_map(|it| &it.1).copied());
     let (unknown, mut earlier) = (unknown_settings(source, &known).await?, States::new());
-    for event in stranded(source, tips.to_vec(), known).await? {
+    for event in stranded(source, tips.to_vec(), known.clone()).await? {
         earlier.extend(states_below(source, event, &mut copies).await?);
     }
     let former = states_at_withdrawn_crossings(source, states[0].0, &mut copies).await?;
     let (name, tips) = (source.holder.clone(), tips.to_vec());
     let assume = move |room: &mut LiveRoom| {
+        unconfirmed.retain(|it| *it < settled.min(room.end()));
+        let settled = first_missed(room, unconfirmed, &known).unwrap_or(settled);
         // A template with ten parents may leave out an extremity that is one of ours.
         let mut stand_ins = match are_all || room.require_serving().is_err() {
-            true => known_extremities(room, &name, settled, &unknown)?,
+            true => known_extremities(room, &name, settled, (&known, &unknown))?,
             false => Vec::new(),
         };
         stand_ins.retain(|id| !tips.contains(id));
@@ -53,7 +55,7 @@ pub(super) async fn cross(
                 &Assumption { at, state, stand_ins: stand_ins.clone(), origin },
                 &copies,
             )?;
-            let mut reached = known_extremities(room, &name, room.end(), &unknown)?;
+            let mut reached = known_extremities(room, &name, room.end(), (&known, &unknown))?;
             reached.retain(|id| room.position(id) >= Some(end) && !tips.contains(id));
             stand_ins.splice(..0, reached);
         }
@@ -97,7 +99,8 @@ pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Res
             return Ok(parents);
         };
         for source in &context.settings.assume.from {
-            if let Some(first) = first_unconfirmed(room, source)? {
+            parents.extend(harmless_stand_ins(room, source, crossed)?);
+            if let Some(first) = unconfirmed_entries(room, source)?.into_iter().min() {
                 let left = room.head_positions().filter(|it| (first..crossed).contains(it));
                 parents.extend(left.map(|it| room.id_at(it)));
             }
@@ -109,8 +112,43 @@ pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Res
     }
     match room.run(Priority::Bulk, choose).await? {
         left if left.is_empty() => Ok(()),
-        left => matrix.author.merge(room, left).await,
+        left => {
+            matrix.author.merge(room, left.clone()).await?;
+            let note = move |room: &mut LiveRoom| {
+                room.slot::<Cited>().0.0.extend(left);
+                Ok(())
+            };
+            room.run_admitted(Priority::Bulk, note).await
+        }
     }
+}
+
+/// The events that such merges have cited since the room was loaded.
+#[derive(Default)]
+struct Cited(HashSet<EventId>);
+
+/// The last events before the gap at `crossed` that a source has not shown, if merging them changes no
+/// entry. Delivering a message is not worth a lifted ban.
+fn harmless_stand_ins(
+    room: &mut LiveRoom,
+    source: &ServerName,
+    crossed: Position,
+) -> Result<Vec<EventId>, JobError> {
+    let (unshown, mut harmless) = (unshown(room, source)?, Vec::new());
+    for position in Vec::from_iter(room.prev_events_at(crossed).filter(|it| unshown.contains(it))) {
+        let (id, parents) = (room.id_at(position), room.present().parents()?);
+        if room.slot::<Cited>().0.0.contains(&id)
+            || parents.iter().all(|id| room.position(id) < Some(crossed))
+        {
+            continue;
+        }
+        let (present, merged) = (
+            room.state_after(&parents)?,
+            room.state_after(&[&parents[..], &harmless, &[id]].concat())?,
+        );
+        harmless.extend((room.state_hash(present) == room.state_hash(merged)).then_some(id));
+    }
+    Ok(harmless)
 }
 
 /// The states that the source still has where the room had crossed gaps before a withdrawal, below `cut`.

@@ -25,7 +25,7 @@ pub use self::own_events::stranded_beside;
 use self::state::is_passing;
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
-use super::outbox::queue::first_unconfirmed;
+use super::outbox::queue::unconfirmed_entries;
 use super::{Matrix, RemoteHistory};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -127,9 +127,8 @@ impl Round<'_> {
         while let Some(settled) = self.pull_towards(tips.clone(), began).await? {
             // What it shows only from now on need not lie behind the extremities that it names next.
             let source = self.history.holder.clone();
-            let look = move |room: &mut LiveRoom| first_unconfirmed(room, &source);
+            let look = move |room: &mut LiveRoom| unconfirmed_entries(room, &source);
             let unconfirmed = self.history.room.run(Priority::Bulk, look).await?;
-            let settled = unconfirmed.unwrap_or(settled).min(settled);
             // The source has moved on during the wait.
             let earlier = tips;
             (asked_at, (tips, are_all)) = (now().time, self.extremities().await?);
@@ -138,7 +137,7 @@ impl Round<'_> {
             }
             grace = Duration::ZERO;
             self.pull(&self.progress(&tips).await?.0).await;
-            let outcome = cross(self.history, (&tips, are_all), settled).await;
+            let outcome = cross(self.history, (&tips, are_all), (settled, unconfirmed)).await;
             *self.took += now().since(asked_at);
             outcome?;
             break;

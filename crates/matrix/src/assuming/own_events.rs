@@ -9,7 +9,7 @@ use roomstate_room::{Position, SERVER_ACL};
 
 use super::state::fetch_one;
 use crate::RemoteHistory;
-use crate::outbox::queue::{first_unconfirmed, was_owed_at_withdrawal};
+use crate::outbox::queue::{unconfirmed_entries, was_owed_at_withdrawal};
 
 /// Restrictions that cite no earlier one of their type, so that nothing shows what they have replaced.
 const UNCHAINED: [&str; 2] = ["m.room.join_rules", SERVER_ACL];
@@ -97,15 +97,16 @@ pub(super) async fn unknown_settings(
     Ok(unknown)
 }
 
-/// Our forward extremities among the events before `settled`, as far as the source has shown them,
+/// Our forward extremities among the events before `settled`, as far as the source has their entries,
 /// and none with an `unknown` setting. Those that are no extremities of the source's lie behind its own.
 pub(super) fn known_extremities(
     room: &mut LiveRoom,
     source: &ServerName,
     settled: Position,
-    unknown: &[EventId],
+    (known, unknown): (&HashSet<EventId>, &[EventId]),
 ) -> Result<Vec<EventId>, JobError> {
-    let unconfirmed = first_unconfirmed(room, source)?;
+    let entries = unconfirmed_entries(room, source)?;
+    let unconfirmed = first_missed(room, entries, known);
     let mut heads = Vec::new();
     for head in room.heads_among_first(unconfirmed.unwrap_or(settled).min(settled).index()) {
         if unknown.is_empty() || settings_after(room, head)?.iter().all(|it| !unknown.contains(it))
@@ -115,6 +116,16 @@ pub(super) fn known_extremities(
     }
     heads.sort_by_cached_key(|id| std::cmp::Reverse(room.position(id)));
     Ok(heads)
+}
+
+/// The first of some unconfirmed entries that is not `known` to the source. It may have purged one
+/// before it could show it.
+pub(super) fn first_missed(
+    room: &LiveRoom,
+    entries: Vec<Position>,
+    known: &HashSet<EventId>,
+) -> Option<Position> {
+    entries.into_iter().filter(|&it| !known.contains(&room.id_at(it))).min()
 }
 
 fn settings_after(room: &mut LiveRoom, head: EventId) -> Result<Vec<EventId>, JobError> {

@@ -13,6 +13,8 @@ const MAX_OWED: usize = 4096;
 const MAX_SENDINGS: u32 = 36;
 /// Synapse also shows outliers, which no client sees, and it makes those around each hole.
 const SENDINGS_BESIDE_A_HOLE: u32 = 3;
+/// So many of the events after a lacking one stay owed for as long as that, and are then sent once more.
+const DOUBTED_AFTER_A_HOLE: usize = 8;
 const MAX_GIVEN_UP: usize = 1024;
 
 /// The events that a follower has not shown yet, in the order in which it is to get them.
@@ -28,6 +30,9 @@ struct Entry {
     id: EventId,
     phase: Phase,
     sendings: u32,
+    /// What the last check has found of it, and of those just before it.
+    is_lacking: bool,
+    follows_hole: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,7 +70,13 @@ impl Owed {
     pub fn add(&mut self, id: EventId, is_given_up: bool) {
         match is_given_up {
             true => self.given_up.push_back(id),
-            false => self.entries.push(Entry { id, phase: Phase::Due, sendings: 0 }),
+            false => self.entries.push(Entry {
+                id,
+                phase: Phase::Due,
+                sendings: 0,
+                is_lacking: false,
+                follows_hole: false,
+            }),
         }
     }
 
@@ -133,10 +144,14 @@ impl Owed {
         let backoff = Backoff::gentle(&Timers::DEFAULT.matrix.outbox_repeat);
         for &(id, finding) in findings {
             let Some(index) = self.entries.iter().position(|it| it.id == id) else { continue };
-            let sendings = self.entries[index].sendings;
-            has_hole |= finding == Finding::NotShown;
-            let may_be_outlier =
-                (has_hole || self.is_beside_hole) && sendings < SENDINGS_BESIDE_A_HOLE;
+            let mut earlier = self.entries[..index].iter().rev().take(DOUBTED_AFTER_A_HOLE);
+            let follows_hole = earlier.any(|it| it.is_lacking);
+            let entry = &mut self.entries[index];
+            let (sendings, followed_hole) = (entry.sendings, entry.follows_hole);
+            (entry.is_lacking, entry.follows_hole) = (finding == Finding::NotShown, follows_hole);
+            has_hole |= entry.is_lacking;
+            let may_be_outlier = (follows_hole || followed_hole) && sendings < MAX_SENDINGS
+                || (has_hole || self.is_beside_hole) && sendings < SENDINGS_BESIDE_A_HOLE;
             if finding == Finding::Shown && !may_be_outlier {
                 self.entries.remove(index);
                 changes.push(Change::Removed(id));
@@ -196,14 +211,14 @@ mod tests {
 
     #[test]
     fn all_from_the_first_lacking_event_on_is_repeated_and_only_that_one_is_given_up() {
-        let (mut owed, mut now, mut sent) = (owing(3), Some(Time::ZERO), Vec::new());
+        let (mut owed, mut now, mut sent) = (owing(12), Some(Time::ZERO), Vec::new());
         while let Some(time) = now {
             sent.push(send(&mut owed, time, Mention::Named));
             check(&mut owed, time, |it| it == id(1));
             now = owed.next_repeat();
         }
-        let expected = [&[0, 1, 2][..], &[1, 2], &[1, 2], &[1]];
-        assert_eq!(sent[..4], expected.map(|it| Vec::from_iter(it.iter().copied().map(id))));
+        let expected = [0..12, 1..12, 1..12, 1..10];
+        assert_eq!(sent[..4], expected.map(|it| Vec::from_iter(it.map(id))));
         assert_eq!(sent.len(), MAX_SENDINGS as usize);
         assert_eq!((owed.open().len(), Vec::from_iter(owed.given_up())), (0, vec![id(1)]));
     }

@@ -132,20 +132,31 @@ pub(super) fn on_their_way(
     Ok(ids)
 }
 
-/// The first event that is due to a follower and that it may lack. It has shown neither that one, nor one
-/// on each path from there to our forward extremities.
-pub(crate) fn first_unconfirmed(
+/// The events that are due to a follower, and that it has not shown.
+pub(crate) fn unshown(
     room: &mut LiveRoom,
     name: &ServerName,
-) -> Result<Option<Position>, JobError> {
-    let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(None) };
-    let mut unconfirmed = with_lists(room, |lists, room| {
+) -> Result<HashSet<Position>, JobError> {
+    let Some(follower) = roster(room)?.followers.get(name).copied() else {
+        return Ok(HashSet::new());
+    };
+    let mut positions = with_lists(room, |lists, room| {
         let owed = lists.of(name);
         let ids = owed.open().chain(owed.given_up());
         Ok(HashSet::<_>::from_iter(ids.filter_map(|id| room.position(&id))))
     })?;
-    unconfirmed.extend(unread(room, name, follower)?);
-    let Some(oldest) = unconfirmed.iter().copied().min() else { return Ok(None) };
+    positions.extend(unread(room, name, follower)?);
+    Ok(positions)
+}
+
+/// The state events among those, but for such as lie behind an event that it is known to have.
+pub(crate) fn unconfirmed_entries(
+    room: &mut LiveRoom,
+    name: &ServerName,
+) -> Result<Vec<Position>, JobError> {
+    let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(Vec::new()) };
+    let unconfirmed = unshown(room, name)?;
+    let Some(oldest) = unconfirmed.iter().copied().min() else { return Ok(Vec::new()) };
     let (mut pending, mut seen) = (Vec::from_iter(room.head_positions()), HashSet::new());
     while let Some(position) = pending.pop() {
         let is_there = !unconfirmed.contains(&position)
@@ -155,7 +166,7 @@ pub(crate) fn first_unconfirmed(
             pending.extend(room.prev_events_at(position));
         }
     }
-    Ok(seen.intersection(&unconfirmed).copied().min())
+    Ok(seen.intersection(&unconfirmed).copied().filter(|&it| room.key_at(it).is_some()).collect())
 }
 
 /// Makes each queue independent of the order of the events that a withdrawal is about to move.

@@ -35,6 +35,8 @@ pub(super) struct Lead {
     pub last_shown_at: Time,
     /// Whether the operator has accepted the loss of those events.
     pub is_dismissed: bool,
+    /// Whether the room was stuck for them before the start.
+    pub is_restored: bool,
 }
 
 impl Hearings {

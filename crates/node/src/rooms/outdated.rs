@@ -43,6 +43,8 @@ pub enum Sign {
     Extremities(Vec<EventId>),
     /// It has sent these.
     Pushed(Vec<EventId>),
+    /// The room was stuck for these when this server last ran.
+    StoredGap(Vec<EventId>),
     /// It takes none of our users to be in the room.
     Refusal {
         /// The newest of their joins when it was asked.
@@ -108,6 +110,7 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     let (time, all) = (now().time, leads(room));
     let earlier = all.iter().find(|it| it.0 == *server).map(|it| &it.1);
     let has_place = earlier.is_some()
+        || room.choice_of(server).is_chosen()
         || is_chosen(room, server)
         || all.len() < MAX_LEADS && is_in_room(room, server)?;
     let new = Lead {
@@ -116,6 +119,7 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
         since: time,
         last_shown_at: time,
         is_dismissed: false,
+        is_restored: false,
     };
     let mut lead = Lead { last_shown_at: time, ..earlier.cloned().unwrap_or(new) };
     let unresolved = |mut ids: Vec<EventId>| {
@@ -132,6 +136,10 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
             lead.refused_join = None;
         }
         Sign::Pushed(ids) => lead.ids.extend(unresolved(ids)),
+        Sign::StoredGap(ids) => {
+            lead.ids.extend(unresolved(ids));
+            lead.is_restored = true;
+        }
         Sign::Refusal { last_join } => {
             lead.is_dismissed &= lead.refused_join == Some(last_join);
             (lead.ids, lead.refused_join) = (Vec::new(), Some(last_join));
@@ -142,6 +150,15 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     }
     leads(room);
     Ok(())
+}
+
+/// Takes up a gap that a server had shown before the start, since that may be down now.
+pub(crate) fn restore_lead(room: &mut LiveRoom, server: &ServerName) -> Result<(), JobError> {
+    let gap = room.untaken.gaps(&room.room).find(|it| it.0 == *server);
+    match gap.filter(|_| !room.context.hearings.has_asked_followers(room.room_id())) {
+        Some((_, ids)) => note_sign(room, server, Sign::StoredGap(ids)),
+        None => Ok(()),
+    }
 }
 
 /// The newest join of any of our joined users.
@@ -189,7 +206,8 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
 /// A server that went down before it could hand over some ancestors counts only for a while. One that
 /// has gone on showing what does not resolve has a gap, which is still there when it comes back.
 fn is_ahead(lead: &Lead, now: Time) -> bool {
-    let is_gap = lead.last_shown_at.since(lead.since) >= TIMERS.sync.posted_patience;
+    let is_gap =
+        lead.is_restored || lead.last_shown_at.since(lead.since) >= TIMERS.sync.posted_patience;
     !lead.ids.is_empty()
         && (now.since(lead.last_shown_at) < TIMERS.sync.hearing || is_gap && !lead.is_dismissed)
 }
@@ -226,9 +244,14 @@ fn chosen_with(
     Ok(None)
 }
 
-/// A source counts too, unless the operator has withdrawn its word.
+/// A source counts too, unless the operator has withdrawn its word. No single witness of several is
+/// trusted, so witnesses count only if most of them are ahead.
 fn is_chosen(room: &mut LiveRoom, server: &ServerName) -> bool {
-    room.choice_of(server).is_chosen()
+    let (choice, witnesses) = (room.choice_of(server), &room.context.settings.witnesses.servers);
+    let ahead = leads(room).iter().filter(|it| witnesses.contains(&it.0)).count();
+    choice.is_replica
+        || choice.is_contact
+        || choice.is_witness && 2 * ahead > witnesses.len()
         || room.context.settings.assume.from.contains(server)
             && room.present().withdrawn_heads().is_empty()
 }
@@ -299,7 +322,14 @@ mod tests {
             (15, 46, true, false),
         ] {
             let (ids, last_shown_at) = (vec![EventId::from_bytes([0; 32])], at(last_shown));
-            let lead = Lead { ids, refused_join: None, since: at(0), last_shown_at, is_dismissed };
+            let lead = Lead {
+                ids,
+                refused_join: None,
+                since: at(0),
+                last_shown_at,
+                is_dismissed,
+                is_restored: false,
+            };
             assert_eq!(is_ahead(&lead, at(now)), expected, "{last_shown} {now} {is_dismissed}");
         }
     }

@@ -1,4 +1,4 @@
-//! A redaction that was ignored stays ignored across a withdrawal.
+//! What a withdrawal keeps of the judgements of redactions.
 
 use roomstate_event::EventId;
 use roomstate_room::{Reach, Room};
@@ -8,25 +8,34 @@ use crate::JobError;
 
 /// By redaction, how far it had reached before a withdrawal.
 const TABLE: &str = "limits of redactions";
+/// The value for a redaction that was judged by a forged entry.
+const VOID: &[u8] = b"void";
 
-/// Notes the ignored redactions by their IDs, before a withdrawal has them judged again. The ban that had
+/// Notes the judgements by their redactions' IDs, before a withdrawal has them made again. The ban that had
 /// limited one may then resolve after it, or never.
 pub(super) fn keep_limits(room: &mut Room<Database>) -> Result<(), JobError> {
-    for position in room.ignored_redactions(&mut 0) {
-        if let (Some(reach), Some(_)) = (room.reach_at(position)?, room.target_at(position)?) {
-            let id = room.id_at(position);
+    for position in room.ignored_redactions(&mut 0).into_iter().chain(room.provisional_redactions())
+    {
+        let id = room.id_at(position);
+        if let (Some(reach), Some(_)) = (room.reach_at(position)?, room.target_at(position)?)
+            && room.log_mut().get(TABLE, id.as_bytes())?.as_deref() != Some(VOID)
+        {
             room.log_mut().put(TABLE, id.as_bytes(), &[reach as u8])?;
         }
     }
     Ok(())
 }
 
-/// How far a new judgement may reach.
+/// Says that a redaction's judgement must not outlast a withdrawal.
+pub(super) fn void_limit(room: &mut Room<Database>, redaction: &EventId) -> Result<(), JobError> {
+    Ok(room.log_mut().put(TABLE, redaction.as_bytes(), VOID)?)
+}
+
+/// How far a new judgement may reach, if there was one before a withdrawal.
 pub(super) fn earlier_limit(
     room: &mut Room<Database>,
     redaction: &EventId,
-) -> Result<Reach, JobError> {
+) -> Result<Option<Reach>, JobError> {
     let row = room.log_mut().get(TABLE, redaction.as_bytes())?.unwrap_or_default();
-    let limit = [Reach::Nobody, Reach::OwnServer].into_iter().find(|it| row == [*it as u8]);
-    Ok(limit.unwrap_or(Reach::Anybody))
+    Ok([Reach::Nobody, Reach::OwnServer, Reach::Anybody].into_iter().find(|it| row == [*it as u8]))
 }

@@ -15,9 +15,10 @@ use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, Stat
 use roomstate_store::{Database, transactions};
 
 use super::levels::{Indexed, Levels, cited_reach};
-use super::redaction_limits::earlier_limit;
+use super::redaction_limits::{earlier_limit, void_limit};
 use super::{LiveRoom, member_erasures};
 use crate::JobError;
+use crate::keys::Unverified;
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -93,13 +94,17 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             // It passed where one of our operator's servers made it, and was acknowledged there.
             let (settings, origin) = (&room.context.settings, redaction.origin());
             let is_ours = settings.name == origin || settings.is_replica(origin);
+            let limit = earlier_limit(room, &redaction.id())?;
             let reach = if is_ours {
                 cited_reach(room, position, redaction.sender())?
-            } else if room.present().is_still_shut_out(origin)? {
+            } else if limit.is_none() && room.present().is_still_shut_out(origin)? {
                 Reach::Nobody
             } else {
+                if limit.is_none() && has_forged_entry(room, state, redaction.sender())? {
+                    void_limit(room, &redaction.id())?;
+                }
                 reach_of(room, position, (state, &restrictions), &order)?
-                    .min(earlier_limit(room, &redaction.id())?)
+                    .min(limit.unwrap_or(Reach::Anybody))
             };
             keep_old_transaction(room, &redaction)?;
             match redaction.redacts().filter(|_| is_ours) {
@@ -125,6 +130,21 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
         room.log_mut().request_scrub();
     }
     Ok(())
+}
+
+/// Whether a state's power levels or a user's membership are assumed, and each that is has a false signature.
+fn has_forged_entry(room: &mut LiveRoom, state: StateId, user: &str) -> Result<bool, JobError> {
+    let mut are_forged = Vec::new();
+    for (event_type, state_key) in [(MEMBER, user), (POWER_LEVELS, "")] {
+        let entry = room.get(state, event_type, state_key).and_then(|id| room.position(&id));
+        if let Some(entry) = entry.filter(|&it| room.is_assumed_at(it)) {
+            let (is_unverified, event) = (room.is_unverified_at(entry)?, room.event_at(entry)?);
+            let keys = room.context.keys.own_sources();
+            are_forged
+                .push(is_unverified && matches!(keys.verify(&event), Err(Unverified::Bad(_))));
+        }
+    }
+    Ok(are_forged.contains(&true) && !are_forged.contains(&false))
 }
 
 /// Keeps the transaction's hash of a redaction's target, if an earlier version has put that where it
@@ -176,7 +196,9 @@ pub fn leave_behind(room: &mut LiveRoom, mut ids: Vec<EventId>) -> Result<(), Jo
         };
         let needed =
             if target.origin() == event.origin() { Reach::OwnServer } else { Reach::Anybody };
-        if present_reach(room, &event)?.min(earlier_limit(room, id)?) >= needed {
+        if present_reach(room, &event)?.min(earlier_limit(room, id)?.unwrap_or(Reach::Anybody))
+            >= needed
+        {
             room.obey_unplaced(target.id(), true)?;
         }
     }

@@ -19,7 +19,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
 use crate::errors::MAY_HAVE_LOST;
-use crate::rooms::{Context, Lacked, MAX_NAMED, Sign, last_own_join, note_sign, whom_to_ask};
+use crate::rooms::{
+    Context, Lacked, MAX_NAMED, Sign, last_own_join, note_sign, restore_lead, whom_to_ask,
+};
 use crate::{JobError, LiveRoom, Priority};
 
 /// How many residents, and how many followers, are drawn as worth asking.
@@ -106,6 +108,7 @@ fn choose(
     all_followers.retain(|name| !residents.contains(name));
     let residents = residents.choose_multiple(&mut rand::rng(), DRAWN).cloned();
     let chosen = Vec::from_iter(all_followers.iter().filter(|it| room.choice_of(it).is_chosen()));
+    chosen.iter().try_for_each(|name| restore_lead(room, name))?;
     chosen.iter().try_for_each(|name| look_for_gap(room, name))?;
     let drawn = all_followers.choose_multiple(&mut rand::rng(), DRAWN).chain(chosen);
     let known = drawn.map(|name| (name.clone(), true)).chain(residents.map(|it| (it, false)));

@@ -72,8 +72,7 @@ impl<L: Log> Room<L> {
         target: EventId,
         reach: Reach,
     ) -> Result<(), RoomError> {
-        // To ignore a redaction loses nothing.
-        let is_provisional = self.has_assumed_events() && reach != Reach::Nobody;
+        let is_provisional = self.has_assumed_events();
         self.keep_judgement(Judgement {
             redaction: position.event(),
             target,
@@ -106,6 +105,13 @@ impl<L: Log> Room<L> {
     ) -> Result<(), RoomError> {
         let (redaction, reach) = (Position::FIRST.event(), Reach::Anybody);
         self.keep_judgement(Judgement { redaction, target, reach, is_provisional })
+    }
+
+    /// The redactions that are obeyed only on an assumption.
+    pub fn provisional_redactions(&self) -> BTreeSet<Position> {
+        let all =
+            self.dag.redactions.obeyed.values().flatten().map(|it| (Position::of(it.0), it.1));
+        all.filter(|it| self.is_provisional_at(it.0, it.1)).map(|it| it.0).collect()
     }
 
     /// Whether a redaction reaches so far only on an assumption.

@@ -58,7 +58,7 @@ pub(crate) async fn assume(
     let keep = move |room: &mut LiveRoom| {
         if let Claim::State { at, state } = &assumption {
             // With the same state, their merge can change nothing but what they have set themselves.
-            for at in stranded_beside(room, *at, state)? {
+            for at in [stranded_beside(room, *at, state)?, copies_of(room, subject)?].concat() {
                 kept::keep(room, Claim::State { at, state: state.clone() }, None)?;
             }
         }
@@ -81,6 +81,26 @@ async fn admit_copy(room: &RoomHandle, id: EventId, event: Pdu) -> Result<Claim,
     }
     room.keys().verify_seeking(&event, None).await?.keep_keys();
     Ok(Claim::Copy(event.into()))
+}
+
+/// Our own events that were given the same state as `subject`. They stand and fall with it.
+fn copies_of(room: &mut LiveRoom, subject: Subject) -> Result<Vec<EventId>, JobError> {
+    with_kept(room, |kept, room| {
+        let mut copies = Vec::new();
+        let Some((Claim::State { state: original, .. }, _)) = kept.0.get(&subject) else {
+            return Ok(copies);
+        };
+        for (claim, _) in kept.0.values() {
+            if let Claim::State { at, state } = claim
+                && state == original
+                && *at != subject.event()
+                && room.event(at)?.is_some_and(|it| room.context.settings.name == it.origin())
+            {
+                copies.push(*at);
+            }
+        }
+        Ok(copies)
+    })
 }
 
 fn require_need(room: &mut LiveRoom, subject: Subject) -> Result<(), JobError> {
@@ -107,6 +127,9 @@ pub(crate) fn assumed_subjects(room: &mut LiveRoom) -> Result<Vec<Subject>, JobE
 pub(crate) async fn withdraw(room: &RoomHandle, subject: Subject) -> Result<(), JobError> {
     let job = move |room: &mut LiveRoom| {
         if with_kept(room, |kept, _| Ok(kept.0.contains_key(&subject)))? {
+            for at in copies_of(room, subject)? {
+                kept::withdraw(room, Subject::State(at))?;
+            }
             kept::withdraw(room, subject)?;
         } else if room.assumptions().iter().all(|it| it.0 != subject) {
             return Err(not_assumed(subject).into());

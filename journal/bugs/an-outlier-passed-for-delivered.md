@@ -1,0 +1,15 @@
+# An event that Synapse held only as an outlier passed for delivered
+
+**How it showed.** With a third server down for 25 seconds, the first of 30 messages never entered Synapse's timeline.
+
+**Found by.** A model that tested the fixes for rooms shared with Synapse.
+
+**Cause.** A shown event was believed after three sendings, although the hole before it was still open.
+
+**Fix.** The eight events after a lacking one stay owed for as long as that, and are then sent once more.
+
+**Test.** The scenarios `message-that-synapse-made-an-outlier-is-sent-again`, `invite-that-synapse-dropped-is-sent-again` in `tools/known-issues`.
+
+**Cost.** More repeats beside an event that is never stored.
+
+**Still open.** By reading, a hole that consists only of events which are not ours to send is not seen.
