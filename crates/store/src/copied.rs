@@ -263,7 +263,7 @@ impl Row {
         self.name().len() + self.value.len()
     }
 
-    fn own(table: &str, key: &[u8]) -> Self {
+    pub(crate) fn own(table: &str, key: &[u8]) -> Self {
         let (table, key) = (table.into(), key.into());
         Self { owner: None, table, key, version: 0, is_deleted: false, value: Vec::new() }
     }

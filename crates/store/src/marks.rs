@@ -112,13 +112,30 @@ pub(crate) fn give_first(records: &mut Database, held: Vec<RoomId>) -> io::Resul
     let mut wanted = BTreeSet::from_iter(held);
     records.each(JOINS, |key, _| _ = wanted.insert(room_id_in(key)))?;
     wanted.extend(copied::deleted_keys(records, DELETED_ROOMS)?.iter().map(|it| room_id_in(it)));
+    let version = copied::last_version(records)?;
     for room_id in wanted {
         let marks = Marks::of(records, &room_id)?;
         if !marks.is_deleted() && !marks.is_wanted() {
-            give(records, &room_id, &FIRST)?;
+            copied::merge(records, &first_row(&room_id, version))?;
         }
     }
     Ok(())
+}
+
+/// The first mark rests only on what its folder knew, and has that folder's last version. A higher one
+/// in an earlier version's deletion shows that the folder is a copy from before it.
+fn end_first_if_older(records: &mut Database, deletion: &Row) -> io::Result<()> {
+    let first = first_row(&room_id_in(&deletion.key), 0);
+    match copied::held_version(records, &first)? {
+        Some(version) if version < deletion.version => {
+            copied::put(records, ENDED_MARKS, &first.key, b"")
+        }
+        _ => Ok(()),
+    }
+}
+
+fn first_row(room_id: &RoomId, version: u64) -> Row {
+    Row { version, ..Row::own(ROOM_MARKS, &key_of(room_id, &FIRST)) }
 }
 
 /// Our own rows, as one replica hands them back.
@@ -143,6 +160,7 @@ impl HandBack {
             }
             (DELETED_ROOMS, _) if !row.is_deleted => {
                 self.theirs.entry(room_id_in(&row.key)).or_default().has_old_deletion = true;
+                end_first_if_older(records, row)?;
             }
             (JOINS | ASSUMPTIONS, _) if row.is_deleted => {
                 let room_id = row.key.split(|byte| *byte == 0).next().unwrap_or_default();

@@ -219,6 +219,28 @@ fn an_earlier_version_s_deletion_counts_only_for_a_room_without_a_mark() {
 }
 
 #[test]
+fn an_upgrade_s_mark_gives_way_only_to_a_deletion_that_its_folder_had_not_seen() {
+    for has_seen_it in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut site = Site { store: open(folder.path()), folder, at_replica: BTreeMap::new() };
+        site.store.room_files.add(&create_event()).unwrap();
+        let records = site.store.records.clone();
+        records.transact(|it| it.delete("last marking", b"")).unwrap();
+        let before = site.backup();
+        records
+            .transact(|it| copied::put(it, copied::DELETED_ROOMS, ROOM.as_bytes(), b""))
+            .unwrap();
+        site.tell_replica();
+        // The undoing of the deletion has been forgotten.
+        records.transact(|it| it.delete(copied::DELETED_ROOMS, ROOM.as_bytes())).unwrap();
+        let upgraded = if has_seen_it { site.backup() } else { before };
+        site.store = open(upgraded.path());
+        site.hear_replica();
+        assert_eq!(site.holds_room(), has_seen_it);
+    }
+}
+
+#[test]
 fn a_row_whose_deletion_is_forgotten_does_not_come_back() {
     let mut site = Site::with_a_room();
     site.store.records.transact(|it| copied::put(it, copied::ALIASES, b"0", b"room")).unwrap();

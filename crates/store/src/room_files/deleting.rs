@@ -112,7 +112,10 @@ impl RoomFiles {
             let stored = records.get(MARKING_TABLE, b"")?.unwrap_or_default();
             let last: Marking = serde_json::from_slice(&stored).unwrap_or_default();
             let loss_ms = newest.map(|it| it.noticed_ms).or(last.loss_ms);
-            let renews = are_given_up || replicas != last.replicas || loss_ms != last.loss_ms;
+            let renews = stored.is_empty()
+                || are_given_up
+                || replicas != last.replicas
+                || loss_ms != last.loss_ms;
             let mut rooms =
                 BTreeSet::from_iter(Self::listed_in(records)?.into_iter().chain(parked));
             records.each(JOINS, |key, _| _ = rooms.insert(room_id_in(key)))?;
