@@ -196,6 +196,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).
 - [A joined user's join got 503 for good once the other servers had vanished](bugs/a-repeated-join-waited-for-vanished-servers.md).
 - [A stuck resident that restarted before its Synapse lifted a ban there](bugs/a-restart-freed-a-stuck-resident-s-sends.md).
+- [With three replicas, a second lost disk was not counted if its loss was accepted or it was taken off the list](bugs/a-second-lost-disk-was-not-counted.md).
 - [After one unusual join, the small certificate held a whole chain of memberships](bugs/a-small-certificate-held-a-whole-chain.md).
 - [A withdrawal brought back words that a resolved redaction had removed](bugs/a-withdrawal-brought-redacted-words-back.md).
 - [A withdrawn state stayed in force through a copy of it](bugs/a-withdrawn-state-lived-on-in-a-copy.md).
@@ -211,6 +212,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [One of a room's notaries alone can mislead a member](bugs/one-notary-s-word-decides.md).
 - [One hostile witness stopped all of a resident's sends](bugs/one-witness-stopped-all-sends.md).
 - [The last server in a room could neither talk nor leave, if it had once been a member](bugs/the-last-resident-could-not-talk.md).
+- [With replicas an import still hid a lost disk, and so did a running twin](bugs/replicas-and-twins-hid-a-lost-folder.md).
 - [The third replica denied a parked event](bugs/the-third-replica-denied-a-parked-event.md).
 - [Own keys judged an event of a room with notaries](bugs/own-keys-judged-an-event-of-a-room-with-notaries.md).
 - [A large file with its newest events first got 429 for ever](bugs/a-large-file-with-its-newest-events-first-got-429-for-ever.md).

@@ -4,7 +4,7 @@ use std::io;
 
 use crate::commit_count::CommitCount;
 use crate::files::{remove_if_there, unless_forbidden};
-use crate::losses::{has_lost_everywhere, record_in, record_recovered_in};
+use crate::losses::{REPLACED, has_lost_everywhere, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, format};
 
 /// More commits than a crash can have left unnoted.
@@ -19,7 +19,7 @@ struct Signs {
     /// The notes of this path have seen a later folder.
     is_older_than_noted: bool,
     is_key_used: bool,
-    /// A server of the same name is running on another folder, as behind a load balancer.
+    /// The name has other folders, and a server is running on each, as behind a load balancer.
     has_running_twin: bool,
 }
 
@@ -65,8 +65,8 @@ pub(crate) fn check(
         is_key_used,
         has_running_twin: false,
     };
-    let has_running_twin = signs.age() == Age::Emptied
-        && folder.other_notes().iter().any(|(_, is_running)| *is_running);
+    let others = if signs.age() == Age::Emptied { folder.other_notes() } else { Vec::new() };
+    let has_running_twin = !others.is_empty() && others.iter().all(|(_, is_running)| *is_running);
     let age = Signs { has_running_twin, ..signs }.age();
     format::set_untried_twin(records, age == Age::Twin)?;
     if !has_lost_everywhere(records)? {
@@ -110,7 +110,7 @@ fn record_loss(folder: &Folder, records: &mut Database, age: Age) -> io::Result<
         Age::Emptied => record_in(records, None, Cause::OldDisk, by_key.into()),
         // The operator has brought these rooms on purpose, so only those wait that others have more of.
         Age::Replaced => {
-            record_recovered_in(records, None, Cause::OldDisk, by_notes.into())?;
+            record_recovered_in(records, None, Cause::OldDisk, REPLACED.into())?;
             let mut rooms = RoomFiles::listed_in(records)?;
             rooms.retain(|room_id| folder.residents_note(room_id).is_some());
             let detail = "the room was imported in the place of a lost folder, and may be old";

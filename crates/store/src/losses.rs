@@ -25,6 +25,8 @@ const LAST_GIVEN_UP: &[u8] = b"last given up";
 /// How a loss's detail begins if the server's records were salvaged. Its cause does not tell: a file
 /// that is gone or cut short lacks commits, and so does a whole one without its count.
 pub(crate) const RECORDS_SET_ASIDE: &str = "server.db was set aside";
+/// The detail of a loss that nothing waits for until the server has said whether it has replicas.
+pub(crate) const REPLACED: &str = "rooms were imported in the place of a lost data folder";
 
 /// One known loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -262,6 +264,18 @@ impl Losses {
             }
             write(records, LIST, &list)
         })
+    }
+
+    /// Has the replicas make good the loss of a folder that an import has replaced. Without any, it has
+    /// ended alone.
+    pub fn judge_import(&self, has_replicas: bool) -> io::Result<()> {
+        match self.all().into_iter().find(|it| it.detail == REPLACED && !it.recovered_alone) {
+            Some(it) if has_replicas => {
+                self.record(None, it.cause, format!("{REPLACED}, which may have had more"))
+            }
+            Some(it) => self.mark_recovered(it.serial, true),
+            None => Ok(()),
+        }
     }
 
     /// Records a replica's loss of its whole disk. This disk has lost nothing, so it is not outstanding.

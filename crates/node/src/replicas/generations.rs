@@ -13,7 +13,7 @@ use roomstate_store::{Cause, Database, Loss, Losses};
 use serde::{Deserialize, Serialize};
 
 use crate::rooms::{Context, Rooms};
-use crate::{JobError, LiveRoom, Priority, errors};
+use crate::{JobError, LiveRoom, Priority, Settings, errors};
 
 /// The last tick of each of our runs, and the two counts below.
 const RUNS_TABLE: &str = "runs";
@@ -42,6 +42,12 @@ struct Heard {
     /// The serial number of our newest loss, as of when that disk last had all its records.
     #[serde(default)]
     after_loss: u64,
+    /// How many other replicas have been taken off the list since. Each counts as a lost disk.
+    #[serde(default)]
+    others_dropped: usize,
+    /// Whether it has been taken off the list itself.
+    #[serde(default)]
+    is_dropped: bool,
 }
 
 /// What we know of a replica's earlier disk.
@@ -67,6 +73,8 @@ pub(super) struct Generations {
 
 impl Generations {
     pub fn new(context: Arc<Context>, run: u32) -> Self {
+        // A failure stops the server.
+        let _ = context.records.transact(|it| count_dropped(it, &context.settings));
         Self {
             context,
             run,
@@ -142,8 +150,8 @@ impl Generations {
             (self.context.clone(), loss.serial, self.context.settings.replica_names());
         let is_alone = names.iter().all(|it| loss.unknown_to.contains(it));
         let receipts = Vec::from_iter(names.iter().map(|name| match name {
-            _ if loss.later_replicas.contains(name) => Receipt::Later,
             _ if self.lacking.lock().contains(name) => Receipt::AfterOwnLoss,
+            _ if loss.later_replicas.contains(name) => Receipt::Later,
             _ => Receipt::Intact,
         }));
         let lacks_records =
@@ -240,8 +248,7 @@ impl Generations {
             match records.get(REPLICAS_TABLE, name.as_bytes())? {
                 Some(_) => Ok(()),
                 None => {
-                    let heard =
-                        Heard { generation: first, after_loss: Losses::last_serial(records)? };
+                    let heard = Heard::now(records, first)?;
                     records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&heard)?)
                 }
             }
@@ -257,23 +264,56 @@ impl Generations {
         new: Option<DiskGeneration>,
         lacks_records: bool,
     ) -> Result<Memory, JobError> {
+        let copies = self.context.settings.copies;
         let swap = self.context.records.run(move |records| {
             let held = records.get(REPLICAS_TABLE, name.as_bytes())?;
             let held: Option<Heard> = held.and_then(|json| serde_json::from_slice(&json).ok());
-            let heard_after = held.map_or(0, |it| it.after_loss);
-            let after_loss =
-                if lacks_records { heard_after } else { Losses::last_serial(records)? };
-            let new = new.map(|generation| Heard { generation, after_loss });
+            let (after_loss, others_dropped) =
+                held.map_or((0, 0), |it| (it.after_loss, it.others_dropped));
+            let new = new.map(|generation| Heard::now(records, generation)).transpose()?;
+            let new = new.map(|it| {
+                if lacks_records { Heard { after_loss, others_dropped, ..it } } else { it }
+            });
             if new.is_some() && new != held {
                 records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&new)?)?;
             }
             Ok(Memory {
                 generation: held.map(|it| it.generation),
-                lacks_records: Losses::has_lost_records_since(records, heard_after)?,
+                lacks_records: Losses::has_lost_records_since(records, after_loss)?
+                    || others_dropped >= copies.max(1),
             })
         });
         swap.await
     }
+}
+
+impl Heard {
+    fn now(records: &mut Database, generation: DiskGeneration) -> io::Result<Self> {
+        Ok(Self {
+            generation,
+            after_loss: Losses::last_serial(records)?,
+            others_dropped: 0,
+            is_dropped: false,
+        })
+    }
+}
+
+/// Notes with each replica how many others have been taken off the list since the last start.
+fn count_dropped(records: &mut Database, settings: &Settings) -> io::Result<()> {
+    let mut all = Vec::<(String, Heard)>::new();
+    records.each(REPLICAS_TABLE, |name, json| {
+        all.extend(
+            serde_json::from_slice(json).ok().map(|it| (String::from_utf8_lossy(name).into(), it)),
+        )
+    })?;
+    let is_news = |(name, heard): &(String, Heard)| !heard.is_dropped && !settings.is_replica(name);
+    let dropped = all.iter().filter(|it| is_news(it)).count();
+    for entry @ (name, heard) in all.iter().filter(|_| dropped > 0) {
+        let others_dropped = heard.others_dropped + dropped - usize::from(is_news(entry));
+        let heard = Heard { others_dropped, is_dropped: !settings.is_replica(name), ..*heard };
+        records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&heard)?)?;
+    }
+    Ok(())
 }
 
 fn is_of_later_disk(records: &mut Database, held: DiskGeneration) -> io::Result<bool> {

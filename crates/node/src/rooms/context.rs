@@ -102,6 +102,7 @@ impl Context {
             identity::has_been_used(&settings.name, &key_file, &settings.data)?,
             on_failure,
         )?;
+        losses.judge_import(!settings.replica_names().is_empty())?;
         // A replica that is off the list misses this run. One that is new has yet to hear of the others.
         let (mut replicas, noted) = (settings.replica_names(), folder.noted_replicas());
         replicas.retain(|name| noted.as_ref().is_none_or(|it| it.contains(name)));
