@@ -203,6 +203,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [On a member that had left, a local user's invite never ended](bugs/an-invite-never-ended-on-a-server-that-had-left.md).
 - [An event that Synapse held only as an outlier passed for delivered](bugs/an-outlier-passed-for-delivered.md).
 - [A room that was deleted before the upgrade came back with a snapshot from before the deletion](bugs/an-upgraded-snapshot-undid-a-deletion.md).
+- [Two unforced deletions in turn destroyed acknowledged events](bugs/deletions-in-turn-destroyed-events.md).
 - [A few filtered pages stopped a room for everybody](bugs/filtered-pages-stopped-a-room.md).
 - [After a crash during a join, the user's leave got 200 and the user stayed](bugs/a-leave-after-an-interrupted-join-was-not-made.md).
 - [A member's client stayed in a room for good, if its ban had crossed its new join](bugs/a-removed-member-asked-under-heads-that-it-could-not-read.md).

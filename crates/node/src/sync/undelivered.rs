@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::ClientError;
+use roomstate_room::StateId;
 
 use super::client::Remote;
 use super::offer::beyond;
@@ -17,13 +18,19 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 const ASKED_AT_ONCE: usize = 32;
 
 impl Syncing {
-    /// The accepted events of our users that none of a room's known residents has shown to have. One
+    /// The accepted events of our users and of the servers that have left that none of a room's known residents has shown to have. One
     /// is enough, since residents pass events on. Replicas do not count, and without residents none is owed.
     pub async fn undelivered(&self, room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
-        let list = |room: &mut LiveRoom| Ok(room.known_residents()?.names.clone());
+        let list = |room: &mut LiveRoom| {
+            let (mut names, state) = (room.known_residents()?.names.clone(), newest_state(room)?);
+            names
+                .retain(|it| room.has_joined_member(state, it) || !room.present().has_had_user(it));
+            Ok(names)
+        };
         let names = room.run_admitted(Priority::Live, list).await?;
         let sync = self.room(room);
-        let mut shown = Vec::from_iter(sync.shown_heads.lock().values().flatten().copied());
+        let heads_of = |name| sync.shown_heads.lock().get(name).cloned();
+        let mut shown = Vec::from_iter(names.iter().filter_map(heads_of).flatten());
         let mut unshown = own_events_beyond(room, &names, &shown).await?;
         if unshown.is_empty() {
             return Ok(unshown);
@@ -54,7 +61,7 @@ fn has_deleted_room(error: &ClientError) -> bool {
     matches!(error, ClientError::Refused(it) if it.errcode == "M_NOT_FOUND" && !it.has(MAY_HAVE_LOST))
 }
 
-/// Our events, the newest first, to which neither the `shown` ones lead nor any that the `residents` have made.
+/// Those events, the newest first, to which neither the `shown` ones lead nor any that the `residents` have made.
 async fn own_events_beyond(
     room: &RoomHandle,
     residents: &BTreeSet<ServerName>,
@@ -63,6 +70,9 @@ async fn own_events_beyond(
     let residents = HashSet::<_>::from_iter(residents.iter().map(ServerName::to_string));
     let mut shown = shown.to_vec();
     let list = move |room: &mut LiveRoom| {
+        let state = newest_state(room)?;
+        let joined =
+            HashSet::<_>::from_iter(room.joined_servers(state).iter().map(ServerName::to_string));
         let room = &*room;
         let made_by = |known: &[EventId], is_wanted: &dyn Fn(&str) -> bool| {
             let mut events = beyond(room, room.end(), known);
@@ -71,7 +81,14 @@ async fn own_events_beyond(
             Vec::from_iter(events.into_iter().map(|it| room.id_at(it)))
         };
         shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
-        Ok(made_by(&shown, &|origin| room.context.settings.name == *origin))
+        // A server that has left may have deleted the room, because we have its events.
+        Ok(made_by(&shown, &|it| room.context.settings.name == *it || !joined.contains(it)))
     };
     room.run_admitted(Priority::Live, list).await
+}
+
+/// Unlike the present, this has a leave that has only just come.
+fn newest_state(room: &mut LiveRoom) -> Result<StateId, JobError> {
+    let heads = room.heads();
+    Ok(room.state_after(&heads)?)
 }
