@@ -193,6 +193,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
 - [A forged demotion had a true redaction ignored for good](bugs/a-forged-state-voided-a-true-redaction.md).
 - [A new account inherited the rooms of a lost one](bugs/a-new-account-inherited-a-lost-one-s-rooms.md).
+- [Beside an assumption, one parked event kept a replica from becoming ready after a restart](bugs/a-parked-event-kept-a-replica-unready.md).
 - [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).
 - [A joined user's join got 503 for good once the other servers had vanished](bugs/a-repeated-join-waited-for-vanished-servers.md).
 - [A stuck resident that restarted before its Synapse lifted a ban there](bugs/a-restart-freed-a-stuck-resident-s-sends.md).

@@ -47,7 +47,7 @@ impl Driver<'_> {
 
     /// Whether the leader has handed over although its forward extremities do not resolve here. After
     /// a loss it has not, if we would follow it across its gap: our present may have been beyond that.
-    pub(super) async fn may_stay_behind_gap(&self) -> Result<bool, JobError> {
+    pub(super) async fn may_stay_behind_gap(&self) -> Result<bool, StepError> {
         let context = self.leader.syncing.context();
         let sources = &context.settings.assume.from;
         let would_follow = sources.contains(&self.request.name)
@@ -56,11 +56,14 @@ impl Driver<'_> {
         if !self.request.is_after_loss || would_follow && (has_lost || !self.sync.room.is_whole()) {
             return Ok(false);
         }
-        // An event that only awaits its key or its turn may lie before the gap.
-        let has_parked = context.parked().is_some_and(|it| it.has_any(self.sync.room.room_id()));
+        // An event that only awaits its turn, or a key that the leader has, may lie before the gap.
+        let is_parked = |id: &EventId| {
+            context.parked().is_some_and(|it| it.holds(self.sync.room.room_id(), id))
+        };
+        let unusable = self.insertion.iter().flat_map(|it| &it.unusable).copied();
+        let parked = Vec::from_iter(unusable.filter(is_parked));
+        let lacks_key = has_lost && !self.sources.fetch_unchecked(&parked).await?.is_empty();
         let is_settled = |room: &mut LiveRoom| Ok(room.postponed().is_empty());
-        let lacks_key =
-            has_parked && self.insertion.as_ref().is_some_and(|it| !it.unusable.is_empty());
         Ok(!lacks_key && self.sync.room.run(Priority::Live, is_settled).await?)
     }
 
