@@ -14,6 +14,7 @@ from lib.scenarios import (
     CONTROL,
     FOLDER,
     eventually,
+    must_hold,
     require,
     run,
     set_up,
@@ -124,6 +125,7 @@ class Upgraded(Operated):
         return super().program() if self.is_upgraded else Path(os.environ["ROOMSTATE_BASE_BIN"]) / "roomstate"
 
 
+@must_hold
 def deletion_from_before_the_upgrade_outlasts_a_snapshot():
     """A room is deleted on both replicas, and they are upgraded. One machine is then put back to a snapshot from before the deletion.
     The room must stay gone. In the control the deletion comes after the upgrade."""
@@ -172,6 +174,7 @@ class TwoLostDisks:
         b.wipe()
 
 
+@must_hold
 def emptied_replica_counts_as_lost_after_accept_loss():
     """Two of three disks are lost, and the third is behind. B's loss is accepted before A is back. A must not take its accounts and
     its list of rooms for whole. In the control B's loss is not accepted."""
@@ -186,6 +189,7 @@ def emptied_replica_counts_as_lost_after_accept_loss():
     require_nothing_denied(a, *story.lost)
 
 
+@must_hold
 def removed_replica_counts_as_lost():
     """The same, but B is taken off the list. In the control it starts on an empty disk."""
     a, b, c = (story := TwoLostDisks()).servers
@@ -208,6 +212,7 @@ def export_and_go_on(server):
     return export, ("ada", (room := server.create()), server.say(room))
 
 
+@must_hold
 def imports_on_both_replicas_hide_no_loss():
     """Both disks of a pair are lost, and an old export is imported into both. In the control the second stays empty."""
     start_all(servers := replicas("AB", clients=True))
@@ -222,6 +227,7 @@ def imports_on_both_replicas_hide_no_loss():
     require_nothing_denied(servers[0], *lost)
 
 
+@must_hold
 def import_and_a_new_replica_hide_no_loss():
     """A lone server's disk is lost. The operator imports an old export, and adds a new replica. In the control nothing is imported."""
     server, replica = Operated("A", clients=True).start(), Operated("B")
@@ -235,6 +241,7 @@ def import_and_a_new_replica_hide_no_loss():
     require_nothing_denied(server, *lost)
 
 
+@must_hold
 def empty_folder_beside_a_running_twin_is_a_loss():
     """Of two servers under one name, one gets an empty folder at a new path while the other runs. Its notes and its old folder are
     still there. It must not deny its rooms. In the control the other is stopped."""
@@ -254,6 +261,7 @@ def empty_folder_beside_a_running_twin_is_a_loss():
     require(server.event(room, event).status != 404, f"an acknowledged event gets 404, and a backup {server.call(f'{API}/backup').status}")
 
 
+@must_hold
 def deletions_in_turn_destroy_no_event():
     """While C is down, A's user speaks and leaves. A deletes the room, since B has those events. Then B deletes it, unforced.
     C must get them. In the control B keeps the room."""
@@ -274,6 +282,7 @@ def deletions_in_turn_destroy_no_event():
     eventually(30, lambda: require(all(c.event(room, it).status == 200 for it in events), f"the deletions exit with {codes}, and the events are on no disk"))
 
 
+@must_hold
 def replica_restarts_beside_an_assumption_and_a_parked_event():
     """A has an assumption by hand, and a server in the room has pushed one event under a key that it never publishes. B must get ready
     after a plain restart. In the control nothing is pushed."""
