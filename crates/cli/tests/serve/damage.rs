@@ -195,7 +195,8 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
 /// Starts on a folder with an earlier stamp, which `is_restored` from a backup or else was left by a crash.
 fn assert_is_kept_and_stamped_anew(store_format: u8, is_restored: bool) {
     let room = hostile::room(6, RoomVersion::V12);
-    let mut node = with_key_outside(Node::new()).with_keys(&room.keys).started();
+    let node = if is_restored { with_key_outside(Node::new()) } else { Node::new() };
+    let mut node = node.with_keys(&room.keys).started();
     node.save(&room.pdus);
     let backup = node.get("/_roomstate/v1/backup").bytes;
     node.kill();
