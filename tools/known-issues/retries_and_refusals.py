@@ -25,7 +25,7 @@ from lib.federation import (
 from lib.hostile import MATRIX, Hostile, event_id, now_ms
 from lib.joins import NotarisedRoom, entry, join_status, standing, start_unready
 from lib.members import Links
-from lib.scenarios import CONTROL, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
 
 
 class Scene:
@@ -189,6 +189,7 @@ def banned_user_of_a_stand_in_can_dismiss_the_room():
     require(reply.status == 200, f"with all servers up, the leave gets for 10 s {reply}")
 
 
+@must_hold
 def last_server_in_a_room_can_talk_and_leave():
     """A member's notaries leave, so that it becomes a resident by itself. Then the last other server leaves too.
     Its user must still be able to talk and to leave. In the control that server stays."""

@@ -187,13 +187,16 @@ def require_ban_to_outlast_a_message(is_chosen):
 
 
 @must_hold
-def member_hides_a_message_that_came_before_the_ban_it_evades():
+def member_hides_a_message_that_came_before_the_ban_it_evades(has_busy_witnesses=False):
     """A user speaks on the member's side of a partition, after its ban on the other. After the heal the residents hide that
     message, and so must the member. In the control the member is on the ban's side."""
     room = Room("F G")
     troll = room.others[1]
     with set_up():
-        member = room.let_in()
+        member = room.newcomer()
+        for witness in room.witnesses * has_busy_witnesses:
+            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "shown" else None
+        room.let_in(member)
         room.settle()
         room.links.cut_off(troll if CONTROL else room.admin)
         time.sleep(1)
@@ -208,6 +211,11 @@ def member_hides_a_message_that_came_before_the_ban_it_evades():
         room.await_calm(member)
         require(not any(timeline_has(it, room.id, "evasion") for it in room.witnesses), "a resident shows it")
     eventually(15, lambda: require(not timeline_has(member, room.id, "evasion"), "a new reader of the member's timeline gets the message"))
+
+
+def member_hides_an_evading_message_while_its_witnesses_are_busy():
+    """The same while the witnesses judge no message. In the control they do."""
+    member_hides_a_message_that_came_before_the_ban_it_evades(not CONTROL)
 
 
 @must_hold
@@ -571,7 +579,8 @@ run([upgrade_keeps_the_replicas_of_the_old_variable,
      member_ignores_a_kicked_user_s_redaction,
      one_resident_cannot_have_a_member_erase_the_owner_s_message,
      stuck_resident_s_message_resets_nothing_on_synapse,
-     member_hides_a_message_that_came_before_the_ban_it_evades,
+     member_hides_an_evading_message_while_its_witnesses_are_busy,
+           member_hides_a_message_that_came_before_the_ban_it_evades,
      member_hides_a_message_after_an_unmerged_ban,
      partition_does_not_make_a_true_join_lost,
      backdated_events_do_not_empty_a_member_s_timeline,

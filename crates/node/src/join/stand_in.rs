@@ -42,7 +42,8 @@ impl Joins {
         if self.is_saved_by_any(&those_in(&room, residents).await?, event).await {
             return Ok(());
         }
-        if self.is_last_resident(&room, event).await? {
+        // An operator who has named witnesses can bring one into the room, and has asked for a second disk.
+        if witnesses.is_empty() && self.is_last_resident(&room, event).await? {
             return Ok(());
         }
         Err(JobError::overloaded(
