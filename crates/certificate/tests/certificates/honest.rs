@@ -108,3 +108,25 @@ fn the_history_of_a_large_room_passes() {
     assert!(finding.entries > 10_000);
     assert_eq!(finding, fixture.room.finding(&at).unwrap());
 }
+
+#[test]
+fn two_states_are_equal_beside_some_entries_only_if_those_are_all_that_differ() {
+    at_every_place(|fixture, index, at| {
+        let other = fixture.places()[index / 2].clone();
+        let states = [at, &other].map(|it| fixture.room.state_at(it).unwrap());
+        let mut keys = fixture.room.differing_keys(states, usize::MAX).unwrap();
+        let mut are_equal = |keys: &[(String, String)]| {
+            let [one, other] = states.map(|state| {
+                let chunks = Vec::from_iter(keys.iter().map(|(kind, key)| {
+                    (Range::entry(kind, key), fixture.room.prove_entry(state, kind, key).unwrap())
+                }));
+                chunk::beside(fixture.room.state_hash(state), &chunks).unwrap()
+            });
+            one == other
+        };
+        assert!(are_equal(&keys));
+        let left_out = (!keys.is_empty()).then(|| keys.remove(index % keys.len()));
+        keys.push(("m.room.member".into(), format!("@absent{index}:example.org")));
+        assert_eq!(are_equal(&keys), left_out.is_none());
+    });
+}
