@@ -880,6 +880,81 @@ def quickly_fetched_room_is_held_to_the_limit():
     eventually(10, lambda: require(ada.membership(room, bob) != "join", "the user stays in a room of over 300 events"))
 
 
+def room_with_a_member(links=None):
+    """A room of Ada's, who is on the only witness, with Mia on a member."""
+    a = homeserver("A", links=links).start()
+    f, m = homeserver("F", [a], links=links).start(), homeserver("M", [a], [a], links=links).start()
+    ada, mia = Person(a, "ada"), Person(m, "mia")
+    f.settle_in(room := ada.create(), [a])
+    become_member(m, room, f)
+    mia.join(room)
+    return a, m, ada, mia, room
+
+
+def member_strips_a_redacted_invite():
+    """A moderator redacts an invite with a rude reason. A member's client must no longer get that reason. In the control it is a ban."""
+    with set_up():
+        a, _, ada, mia, room = room_with_a_member()
+        rude = ada.put(room, MEMBER, {"membership": "ban" if CONTROL else "invite", "reason": "RUDE"}, f"@cy:{a.name}")
+        mia.await_event(room, ada.redact(room, rude))
+    require("RUDE" not in str(mia.ok_in(room, "GET", f"event/{escape(rude)}")), "the member still gives the redacted reason")
+
+
+def member_s_local_api_denies_an_event_that_nobody_has():
+    """A member's local API is asked for an event ID that does not exist. In the control it is asked for one that does."""
+    with set_up():
+        _, m, ada, mia, room = room_with_a_member()
+        mia.await_event(room, said := ada.say(room))
+    reply = patiently(20, lambda: m.call(in_room(room, f"events/{escape(said if CONTROL else '$' + 'A' * 43)}")))
+    require(reply.status not in BUSY, f"after 20 s without any fault it still gets {reply}")
+
+
+def member_s_pages_hide_what_has_evaded_the_first_of_two_bans():
+    """A banned user writes on during a cut, until a moderator on its own side bans it too. In the control that one does not."""
+    with set_up():
+        a, _, ada, mia, room = room_with_a_member(links := Links())
+        b = homeserver("B", [a], links=links).start()
+        mod, eve = Person(b, "mod"), Person(b, "eve")
+        for person in mod, eve:
+            person.join(room, a)
+        ada.await_event(room, eve.say(room))
+        mod.await_event(room, ada.set_level(room, mod, 50))
+        links.cut_off(b)
+        ada.do(room, "ban", eve)
+        eve.say(room, "evades")
+        if not CONTROL:
+            mod.do(room, "ban", eve)
+        links.heal()
+        ada.await_event(room, mod.say(room))
+        mia.await_event(room, ada.say(room))
+    require("evades" not in bodies(mia.scroll(room)), "a member's pages show a message that is no ancestor of the first ban")
+
+
+def client_that_was_away_loses_a_topic_that_a_merge_has_removed():
+    """A moderator sets the first topic while it is demoted elsewhere. A client that has seen it is away for the heal and
+    1,100 messages. In the control they are 100."""
+    with set_up():
+        links = Links()
+        a = homeserver("A", links=links).start()
+        b = homeserver("B", [a], links=links, flags=QUICK).start()
+        ada, mod, bob = Person(a, "ada"), Person(b, "mod"), Person(b, "bob")
+        room = ada.create()
+        for person in mod, bob:
+            person.join(room, a)
+        mod.await_event(room, ada.set_level(room, mod, 50))
+        links.cut_off(b)
+        demotion = ada.set_level(room, mod, 0)
+        mod.put(room, "m.room.topic", {"topic": "mine"})
+        bob.sync()
+        links.heal()
+        mod.await_event(room, demotion)
+        for _ in range(100 if CONTROL else 1100):
+            mod.say(room)
+            mod.sync()
+    bob.sync()
+    require(not bob.believes(room, "m.room.topic").get("topic"), "the client keeps the topic")
+
+
 run([quickly_fetched_room_is_held_to_the_limit,
      
     kicked_and_demoted_moderator_erases_nothing,
@@ -916,4 +991,8 @@ run([quickly_fetched_room_is_held_to_the_limit,
     scrolling_back_after_the_step_to_resident_skips_nothing,
     join_right_after_a_kick_is_made_or_refused,
     second_ban_does_not_show_what_has_evaded_the_first,
+    member_strips_a_redacted_invite,
+    member_s_local_api_denies_an_event_that_nobody_has,
+    member_s_pages_hide_what_has_evaded_the_first_of_two_bans,
+    client_that_was_away_loses_a_topic_that_a_merge_has_removed,
 ])

@@ -79,6 +79,7 @@ def chat_with_another_user_is_another_room():
     require(second != first, f"the new chat is the one with Bob, and Carol reads {bodies(carol.scroll(second))}")
 
 
+@must_hold
 def restored_membership_stops_no_other_user():
     """A server comes back from an old disk, and its operator accepts the loss. The witnesses of one room are out of reach.
     A user who was never in that room must be able to sync. In the control they are in reach."""
@@ -99,6 +100,7 @@ def restored_membership_stops_no_other_user():
     require_first_sync(bob, own)
 
 
+@must_hold
 def one_room_s_loss_stops_no_other_user():
     """One room's file is lost while its other server is down. A user who was never in that room must be able to sync.
     In the control the other server is up."""
@@ -150,6 +152,7 @@ def invite_gets_no_join_signed_for_a_banned_user():
     require(not signed and reply.status == 403, f"the server has signed and sent {len(signed)} join of its banned user, who gets {reply}")
 
 
+@must_hold
 def kicked_user_of_a_member_can_scroll_back():
     """The kick of a member's only user crosses a message, which the member gets first. That user must be able to read up to
     the kick. In the control nobody talks beside the kick."""
@@ -306,17 +309,20 @@ def require_recovery_across_restart(is_confirmed_first):
     require(reply.status == 200, f"with all servers up and ready, the timeline gets for 30 s {reply}")
 
 
+@must_hold
 def confirmed_membership_stays_so_after_a_restart():
     """A member comes back from an old disk, and its witnesses confirm it. The operator accepts the loss, and restarts it
     cleanly. It must answer. In the control there is no restart."""
     require_recovery_across_restart(is_confirmed_first=True)
 
 
+@must_hold
 def membership_is_confirmed_after_an_accepted_loss_and_a_restart():
     """The same, but the witnesses are in reach only after the restart."""
     require_recovery_across_restart(is_confirmed_first=False)
 
 
+@must_hold
 def ban_comes_once_after_a_lost_disk():
     """A user's sync has given the ban that ended its invite. After a replica's lost disk, that event may come again only with
     `limited`. In the control the replica only restarts."""
