@@ -750,7 +750,21 @@ def one_notary_s_word_does_not_acknowledge_an_event():
     require(within(10, lambda: room.admin.state(room.id, event).status == 200), "no server has the acknowledged message")
 
 
-run(light=[one_notary_cannot_pass_another_event_off_as_a_retry_s, one_notary_s_word_does_not_acknowledge_an_event,
+def last_server_with_a_named_witness_can_talk():
+    """A server has asked to be a member, and is a resident because its witness lacks the room. The only other server leaves.
+    Its user must still be able to talk. In the control that server stays."""
+    with set_up():
+        host, witness, server = Server("A").start(), Server("W").start(), Server("M")
+        name_witnesses(server, [witness])
+        require(server.start().join(room := host.create(), [host], "verified").reached("verified"), "it cannot join")
+        require_alike([host], room, server.say(room, patience=60))
+        if not CONTROL:
+            require_alike([server], room, host.set_membership(room, host.user, "leave"))
+    require((sent := patiently(10, lambda: try_send(server, room, {"body": "hello"}))).status == 200, f"a message gets {sent}")
+
+
+run(light=[last_server_with_a_named_witness_can_talk,
+           one_notary_cannot_pass_another_event_off_as_a_retry_s, one_notary_s_word_does_not_acknowledge_an_event,
            acknowledged_event_brings_its_parents_from_a_banned_side,
            retry_is_not_doubled_on_the_word_of_a_notary_that_has_left, continued_join_lets_a_kicked_user_in,
            member_becomes_a_resident_after_its_first_residents_have_gone, second_user_keeps_its_room_when_the_first_joins_again,

@@ -285,7 +285,7 @@ def refused_redaction_is_shown_nowhere():
 
 
 @must_hold
-def member_gives_a_message_that_was_redacted_before_its_join():
+def member_gives_a_message_that_was_redacted_before_its_join(asks_first=False):
     """A client of a member scrolls back to before the join. In the control the message is not redacted."""
     with set_up():
         start_all([owner := homeserver("A"), feeder := homeserver("F"), member := homeserver("M", witnesses=[owner])])
@@ -295,9 +295,16 @@ def member_gives_a_message_that_was_redacted_before_its_join():
         await_state(feeder, room, ada.say(room) if CONTROL else ada.redact(room, event))
         member.user = mia.id
         become_member(member, room, feeder)
+    if asks_first:
+        require((reply := mia.ask_in(room, "GET", f"event/{escape(event)}")).status == 200, f"the message gets {reply}")
     ours, theirs = ({it["event_id"]: it["type"] for it in person.scroll(room)} for person in (mia, ada))
     lacking, reply = [kind for it, kind in theirs.items() if it not in ours], mia.ask_in(room, "GET", f"event/{escape(event)}")
     require(not lacking and reply.status == 200, f"the member's pages lack {lacking}, which a resident's have. The message gets {reply}")
+
+
+def member_gives_an_old_redacted_message_by_its_id():
+    """The same, but the client asks for the message before it scrolls back. In the control it asks afterwards."""
+    member_gives_a_message_that_was_redacted_before_its_join(not CONTROL)
 
 
 @must_hold
@@ -498,4 +505,5 @@ run([resident_s_renewal_undoes_no_unban, slow_leave_voids_no_acknowledged_redact
      damaged_index_takes_no_room_from_a_user, damaged_index_gives_no_name_away, damage_makes_no_user_seem_to_have_left,
      page_omits_no_unanswered_message, denied_request_hides_nothing_for_good, later_policy_server_hides_no_earlier_message,
      member_obeys_a_policy_server_that_was_set_in_a_gap, refusal_outlasts_becoming_a_resident, refused_redaction_is_shown_nowhere,
-     member_gives_a_message_that_was_redacted_before_its_join, invited_name_can_be_registered_on_a_member], seconds=240)
+     member_gives_an_old_redacted_message_by_its_id,
+           member_gives_a_message_that_was_redacted_before_its_join, invited_name_can_be_registered_on_a_member], seconds=240)

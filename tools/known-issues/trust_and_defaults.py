@@ -128,7 +128,7 @@ def member_ignores_a_kicked_user_s_redaction():
 
 
 @must_hold
-def one_resident_cannot_have_a_member_erase_the_owner_s_message():
+def one_resident_cannot_have_a_member_erase_the_owner_s_message(has_busy_witnesses=False):
     """The same with a kicked moderator, the owner's message, and a member that has joined since. The one resident that is
     no witness says that it knows of no kick. In the control the moderator who kicked keeps its power."""
     room = Room()
@@ -136,8 +136,15 @@ def one_resident_cannot_have_a_member_erase_the_owner_s_message():
         _, target, redact = kicked_by_a_former_moderator(room, 50)
         member = room.newcomer()
         Front(room.links, member, room.others[0]).meddle = lambda endpoint, *_: (200, b"[]") if endpoint == "kicks" else None
+        for witness in room.witnesses * has_busy_witnesses:
+            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "kicks" else None
         room.let_in(member)
     require_no_erasure(room, member, redact(target), target)
+
+
+def one_resident_erases_nothing_while_the_witnesses_are_busy():
+    """The same while the witnesses name no kicks. In the control they do."""
+    one_resident_cannot_have_a_member_erase_the_owner_s_message(not CONTROL)
 
 
 @must_hold
@@ -577,7 +584,8 @@ def join_on_notaries_keeps_to_the_limit_of_a_client_s_fetching():
 
 run([upgrade_keeps_the_replicas_of_the_old_variable,
      member_ignores_a_kicked_user_s_redaction,
-     one_resident_cannot_have_a_member_erase_the_owner_s_message,
+     one_resident_erases_nothing_while_the_witnesses_are_busy,
+           one_resident_cannot_have_a_member_erase_the_owner_s_message,
      stuck_resident_s_message_resets_nothing_on_synapse,
      member_hides_an_evading_message_while_its_witnesses_are_busy,
            member_hides_a_message_that_came_before_the_ban_it_evades,
