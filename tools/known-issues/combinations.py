@@ -708,7 +708,24 @@ def invite_ends_on_a_member_that_has_left():
     require(within(90, lambda: guest.sync(1000) and guest.places[room.id] != "invite"), "after 90 s the client still has the invite")
 
 
-run([member_s_change_back_is_made, resident_s_join_after_a_kick_is_made, join_after_a_restart_is_made, deletion_drops_no_acknowledged_leave,
+def export_of_a_replica_that_was_just_cut_off_is_whole():
+    """C is cut off, but not yet for so long that it may be out. The others acknowledge a message. C's export must have it, or be
+    refused. In the control it is not cut off."""
+    links, group = Links(), replicas("ABC", limits__replica_silence_ms=600_000)
+    links.attach(*group)
+    a, _, c = group
+    with set_up():
+        start_all(group)
+        require_alike(group, room := a.create())
+        if not CONTROL:
+            links.cut_off(c)
+        a.say(room, "acknowledged words", patience=30)
+    is_right = within(10, lambda: (export := c.call(in_room(room, "export"))).status == 503 or b"acknowledged words" in export.body)
+    require(is_right, "the export gets 200, and lacks an acknowledged message")
+
+
+run([export_of_a_replica_that_was_just_cut_off_is_whole,
+     member_s_change_back_is_made, resident_s_join_after_a_kick_is_made, join_after_a_restart_is_made, deletion_drops_no_acknowledged_leave,
      backup_of_a_replica_that_is_out_is_refused, backup_through_the_balancer_is_whole, replica_that_was_out_catches_up_before_it_answers,
      banned_server_ends_no_loss_after_a_deletion, member_obeys_its_own_user_s_redaction, suspended_member_holds_up_no_other_room,
      room_that_a_replica_has_deleted_holds_up_no_other, via_does_not_get_round_the_policy_server, overtaken_event_is_not_sent_unsigned,

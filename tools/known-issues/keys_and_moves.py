@@ -477,7 +477,29 @@ def new_machine_awaits_a_resident_that_is_newer_than_its_backup():
     require(not any(wrong.values()), ", and ".join(what for what in wrong if wrong[what]))
 
 
-run([member_scrolls_back_behind_nginx, new_machine_awaits_a_resident_that_is_newer_than_its_backup,
+def folder_from_before_a_copy_is_old():
+    """The data folder is copied to a new disk, where a ban is acknowledged. The server is then started on the original again.
+    It must not deny that ban. In the control the original is put at the new path."""
+    server = Operated("A").start()
+    with set_up():
+        server.set_membership(room := server.create(), troll := f"@troll:{server.name}", "join")
+        server.stop()
+        shutil.copytree(old := server.data, FOLDER / "new-disk")
+        server.use_folder(FOLDER / "new-disk")
+        ban = server.start().set_membership(room, troll, "ban")
+        server.stop()
+    if CONTROL:
+        shutil.rmtree(server.data)
+        old.rename(server.data)
+    else:
+        server.use_folder(old)
+    server.launch_until_alive()
+    server.gets_ready(15)
+    require(server.event(room, ban).status != 404, "an acknowledged ban gets 404")
+
+
+run([folder_from_before_a_copy_is_old,
+     member_scrolls_back_behind_nginx, new_machine_awaits_a_resident_that_is_newer_than_its_backup,
      other_key_under_its_id_drops_no_parked_event, failed_start_hides_no_lost_machine, start_before_the_key_is_back_hides_no_lost_machine,
      another_key_s_mark_hides_no_lost_machine, start_without_the_key_s_flag_retires_no_key, own_retired_key_reads_nothing,
      own_retired_key_pushes_no_event, banned_server_ends_no_loss_after_a_move, folder_from_before_a_move_is_old,

@@ -387,7 +387,25 @@ def member_s_client_learns_of_a_ban_that_crossed_its_join():
     require(is_told, f"/sync keeps the banned user in the room, and its state gets {user.ask_in(room.id, 'GET', 'state')}")
 
 
-run(light=[turning_the_notaries_off_loses_no_acknowledged_event, naming_no_witnesses_loses_no_acknowledged_event,
+def replicas_outlast_one_lost_machine_after_the_other():
+    """Each of three replicas loses its data folder and the notes beside it in turn. All must still be able to send.
+    In the control the signing keys lie elsewhere."""
+    group = three_replicas()
+    with set_up():
+        room = group[0].create()
+        for server in group[1:]:
+            require_alike(group, room, group[0].say(room))
+            server.set_membership(room, server.user, "join")
+    for server in group:
+        server.wipe()
+        shutil.rmtree(f"{server.data}.notes", ignore_errors=True)
+        server.launch()
+        server.require_ready(60)
+        require_alike(group, room, server.say(room, patience=30))
+
+
+run(light=[replicas_outlast_one_lost_machine_after_the_other,
+           turning_the_notaries_off_loses_no_acknowledged_event, naming_no_witnesses_loses_no_acknowledged_event,
            replica_recovers_from_a_start_without_its_disk, join_that_the_resolution_keeps_is_not_withdrawn,
            dead_notary_s_domain_gives_no_say, staple_does_not_revive_a_retired_key, member_follows_a_feeder_with_a_new_key,
            member_becomes_a_resident_although_its_heads_have_vanished, leave_after_an_interrupted_join_is_made_or_refused,
