@@ -185,6 +185,11 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A kicked witness stopped every join of its room](bugs/a-kicked-witness-stopped-every-join-of-its-room.md).
 - [Any member made a room unjoinable under `unverifiable: refuse`](bugs/any-member-made-a-room-unjoinable-for-the-module.md).
 - [A liar replaced proven entries by doubted ones](bugs/a-liar-replaced-proven-entries-by-doubted-ones.md).
+- [A key was missed between the check and the parking](bugs/a-key-was-missed-between-check-and-parking.md).
+- [Replicas fetched all parked events for each new one](bugs/replicas-fetched-all-parked-events-for-each-new-one.md).
+- [A refused copy kept an alert on](bugs/a-refused-copy-kept-an-alert-on.md).
+- [A replica brought in an event under a retired key](bugs/a-replica-brought-in-an-event-under-a-retired-key.md).
+- [A damaged line waited for ever](bugs/a-damaged-line-waited-for-ever.md).
 - [A new key under an old ID cut a server off](bugs/a-new-key-under-an-old-id-cut-a-server-off.md).
 - [A client could not get rid of another server's invite](bugs/a-client-could-not-get-rid-of-an-invite.md).
 - [A contact whose last user had left stopped all sends for good](bugs/a-contact-that-had-left-stopped-all-sends.md).

@@ -34,6 +34,7 @@ def require_nothing_denied(server, name, room, event):
     throughout(3, check)
 
 
+@must_hold
 def damaged_line_does_not_wait_for_ever():
     """A line with one flipped bit is posted before its room's create event. Its key is pinned, so it can never be good. The room must
     not wait for it for ever. In the control it is posted after the create event."""
@@ -54,6 +55,7 @@ def damaged_line_does_not_wait_for_ever():
     eventually(15, check)
 
 
+@must_hold
 def damaged_lines_do_not_fill_the_parking_space():
     """Such lines must not use up `parked_mib` for good, once their room is held. In the control they are posted after the create event."""
     made, other = HandMade(), HandMade()
@@ -68,7 +70,7 @@ def damaged_lines_do_not_fill_the_parking_space():
 
 
 @set_up()
-def push_under_retired_key(server, room):
+def push_under_retired_key(server, room, vanishes=False):
     """A server in the room pushes a message under a key that it retired yesterday, and that `server` has yet to fetch."""
     remote = Hostile()
     last, auth = remote.become_member(server, room)
@@ -82,14 +84,17 @@ def push_under_retired_key(server, room):
     remote.answer = lambda path, _: path.startswith("/_matrix/key/v2/server") and signed
     require(remote.push(server, [event]), "the transaction is refused")
     require(within(60, lambda: not server.status()["parked"]), "the key is not fetched")
+    if vanishes:
+        remote.answer, remote.shown = lambda *_: None, None
     return event_id(event)
 
 
-def new_replica_brings_in_no_refused_event():
+@must_hold
+def new_replica_brings_in_no_refused_event(vanishes=False):
     """An event under a retired key is parked, and refused once the key has come. Then the operator adds a replica. The event must stay
     out of the room. In the control the server is only restarted."""
     server, replica = Operated("A").start(), Operated("B")
-    event = push_under_retired_key(server, room := server.create())
+    event = push_under_retired_key(server, room := server.create(), vanishes)
     with set_up():
         require(server.event(room, event).status != 200, "the event is taken at once")
         server.stop()
@@ -100,6 +105,13 @@ def new_replica_brings_in_no_refused_event():
     throughout(10, lambda: require(server.event(room, event).status != 200, "the refused event is in the room"))
 
 
+@must_hold
+def new_replica_learns_of_a_retirement_from_the_room():
+    """The same, but the key's server has vanished, so that the replica gets the key only with the room."""
+    new_replica_brings_in_no_refused_event(vanishes=True)
+
+
+@must_hold
 def replica_brings_in_no_event_under_a_retired_key():
     """The same push, to a server that has a replica. In the control it has none."""
     start_all(servers := replicas("A" if CONTROL else "AB"))
@@ -107,6 +119,7 @@ def replica_brings_in_no_event_under_a_retired_key():
     throughout(10, lambda: require(servers[0].event(room, event).status != 200, "the event under the retired key is in the room"))
 
 
+@must_hold
 def refused_event_raises_no_alert():
     """A parked event is refused once its key has come. Nothing waits, so the alert `EventsWait` must end. In the control nothing is pushed."""
     server = Operated("A").start()
@@ -303,7 +316,7 @@ def replica_restarts_beside_an_assumption_and_a_parked_event():
 
 
 run([damaged_line_does_not_wait_for_ever, damaged_lines_do_not_fill_the_parking_space,
-     new_replica_brings_in_no_refused_event, replica_brings_in_no_event_under_a_retired_key,
+     new_replica_brings_in_no_refused_event, new_replica_learns_of_a_retirement_from_the_room, replica_brings_in_no_event_under_a_retired_key,
      refused_event_raises_no_alert, deletion_from_before_the_upgrade_outlasts_a_snapshot, emptied_replica_counts_as_lost_after_accept_loss,
      removed_replica_counts_as_lost, imports_on_both_replicas_hide_no_loss, import_and_a_new_replica_hide_no_loss,
      empty_folder_beside_a_running_twin_is_a_loss, deletions_in_turn_destroy_no_event,

@@ -111,7 +111,8 @@ async fn take_in(
         .submit(Source::Pushed(request.sender()), Priority::Live, events.clone())
         .await?;
 
-    let (sync, mut results, mut to_copy) = (matrix.sync.room(room), Results::new(), Vec::new());
+    let (sync, mut results, mut to_copy) =
+        (matrix.sync.room(room), Results::new(), BTreeMap::<_, Vec<_>>::new());
     let mut put_off = Vec::new();
     let is_resolved = |inserted| inserted == Some(Inserted::Resolved);
     if !outcomes.iter().all(|it| it.as_ref().is_ok_and(|saved| is_resolved(saved.inserted))) {
@@ -142,17 +143,24 @@ async fn take_in(
             }
             Ok(Some(Inserted::Resolved | Inserted::Duplicate)) | Err(_) => {}
         }
-        to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));
+        if let Ok(saved) = &outcome {
+            // A replica takes our word for what the room has admitted, but not for starting a room.
+            let is_vouched_for = saved.inserted.is_some() && !event.is_create();
+            let provenance = if is_vouched_for { Provenance::Replica } else { Provenance::Remote };
+            to_copy.entry(provenance).or_default().push(event.to_json().into());
+        }
         results.insert(event.id(), outcome.map(drop));
     }
     if !put_off.is_empty() {
         refetch::later(matrix, room, request.sender(), put_off).await?;
     }
     // A room is deleted on one replica after the other, and no retry mends what lies between.
-    if let Err(error) = matrix.replicas.save_copies_from(Provenance::Remote, &to_copy).await
-        && (*is_roomstate || !error.to_string().contains(DELETED))
-    {
-        return Err(error.into());
+    for (provenance, events) in to_copy {
+        if let Err(error) = matrix.replicas.save_copies_from(provenance, &events).await
+            && (*is_roomstate || !error.to_string().contains(DELETED))
+        {
+            return Err(error.into());
+        }
     }
     Ok(results)
 }

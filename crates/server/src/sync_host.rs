@@ -206,17 +206,21 @@ impl replicas::Host for SyncHost {
         self.server()?.mark_rooms(are_given_up)
     }
 
-    fn acknowledged_parked(&self, after: &str) -> Result<replicas::copies::Page, JobError> {
+    fn acknowledged_parked(
+        &self,
+        after: &str,
+        since: Option<u64>,
+    ) -> Result<replicas::copies::Page, JobError> {
         let server = self.server()?;
         let parked = &server.intake().parked;
-        let listed = parked.acknowledged(base64::decode_array(after), PARKED_PER_PAGE);
+        let listed = parked.acknowledged(base64::decode_array(after), since, PARKED_PER_PAGE);
         let (names, provenances): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
         let read = parked.read(&names)?.into_iter().zip(provenances);
         let (events, provenances) = read
             .filter_map(|(line, it)| Some((json::from_slice::<json::Raw>(&line).ok()?, it)))
             .unzip();
         let next = names.last().filter(|_| names.len() == PARKED_PER_PAGE).map(base64::encode);
-        Ok(replicas::copies::Page { events, provenances, next })
+        Ok(replicas::copies::Page { events, provenances, next, mark: None })
     }
 }
 
@@ -279,13 +283,21 @@ mod tests {
                 ..Template::default()
             };
             let event = template.build(RoomVersion::V12).unwrap().sign(&key);
+            let before = host.intake().parked.additions();
             for (source, priority) in deliveries.clone() {
                 let outcomes = host.intake().submit(source, priority, vec![event.clone()]).await;
                 assert_eq!(outcomes.unwrap().remove(0).unwrap().inserted, None);
             }
-            let page = replicas::Host::acknowledged_parked(&SyncHost(Arc::downgrade(&host)), "");
-            let is_listed = page.unwrap().events.iter().any(|it| it.get() == event.to_json());
-            assert_eq!(is_listed, is_handed_back, "{deliveries:?}");
+            let list = |since| {
+                let page = replicas::Host::acknowledged_parked(
+                    &SyncHost(Arc::downgrade(&host)),
+                    "",
+                    since,
+                );
+                Vec::from_iter(page.unwrap().events.iter().map(|it| it.get().to_owned()))
+            };
+            assert_eq!(list(None).contains(&event.to_json()), is_handed_back, "{deliveries:?}");
+            assert_eq!(list(Some(before)), Vec::from_iter(is_handed_back.then(|| event.to_json())));
         }
     }
 }

@@ -138,3 +138,26 @@ fn a_parked_copy_goes_once_its_room_has_another() {
     [&copies[..1], &line.events, &copies[1..]].into_iter().for_each(|events| node.save(events));
     eventually(|| has_nothing_parked(&node));
 }
+
+#[test]
+fn nothing_waits_for_a_bad_signature_and_a_further_key_still_mends_it() {
+    let [founder, guest, namesake] = [key("a", "k", 1), key("b", "k", 2), key("b", "k", 3)];
+    let mut line = Line::found(RoomVersion::V12, &founder, 1_700_000_000_000);
+    let (join, mut nodes) = (join(&mut line, &guest), Node::replicas());
+    nodes.iter().for_each(|node| approve(node, &founder));
+    eventually(|| nodes[0].try_save(&line.events).unwrap().status == 200);
+    assert!(!has_nothing_parked(&nodes[0]));
+    nodes.iter().for_each(|node| approve(node, &namesake));
+    let present = crate::harness::room_path(join.room_id(), "state");
+    for fault in [|_: &mut Node| {}, restart, replace_disk] {
+        for node in &mut nodes {
+            fault(node);
+            node.wait_until_ready();
+            eventually(|| has_nothing_parked(node) && node.get(&present).json["waiting"] == 0);
+            let reply = node.state_at(&join);
+            assert!(reply.json["refused"][join.id().to_string()].is_string(), "{}", reply.json);
+        }
+    }
+    nodes.iter().for_each(|node| approve(node, &guest));
+    eventually(|| nodes.iter().all(|node| node.state_at(&join).status == 200));
+}

@@ -16,7 +16,7 @@ impl Intake {
     /// Looks again and again while any event is parked, since it may come before or after its redaction.
     pub async fn keep_erasing_parked(self: Arc<Self>) {
         loop {
-            if self.parked.count() == 0 {
+            if self.parked.is_empty() {
                 self.parked.added.notified().await;
             }
             tokio::time::sleep(Timers::DEFAULT.disk.scrub_delay).await;

@@ -97,6 +97,13 @@ pub(crate) struct Arrival {
     is_acknowledged: bool,
 }
 
+impl Arrival {
+    /// Whether a remote server has sent them unasked, to us or to the replica that passes them on.
+    fn is_pushed_by_remote(&self) -> bool {
+        matches!(self.source, Source::Pushed(_)) && self.provenance == Provenance::Remote
+    }
+}
+
 /// What became of each event of a submission, in order. An error with a retry hint is not final.
 pub type Outcomes = Vec<Result<Saved, JobError>>;
 
@@ -174,11 +181,12 @@ impl Intake {
         priority: Priority,
         events: Vec<impl Into<Incoming>>,
     ) -> Result<Outcomes, JobError> {
-        // A replica delivers in bulk only what it hands back.
+        // A replica delivers in bulk only what it hands back. A remote server's event that it has parked
+        // is kept whatever we make of it, or that server's whole transaction would fail again and again.
         let (provenance, is_acknowledged) = match source.sender() {
             None => (Provenance::Operator, false),
             Some(it) if self.settings().is_replica(&it.name) => {
-                (provenance, priority == Priority::Bulk)
+                (provenance, priority == Priority::Bulk || provenance == Provenance::Remote)
             }
             Some(_) => (Provenance::Remote, false),
         };

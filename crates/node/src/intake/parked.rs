@@ -30,9 +30,9 @@ use utoipa::ToSchema;
 pub use self::index::{Awaits, Provenance};
 use self::index::{Entry, Index};
 use super::{Arrival, Entitlement, Outcomes, Saved};
-use crate::JobError;
 use crate::keys::{MissingKey, RoomKeys};
 use crate::rooms::{Context, Rooms};
+use crate::{JobError, LiveRoom, Priority};
 
 const TABLE: &str = "parked";
 const FULL: &str = "too many events are waiting for a key or a create event";
@@ -140,7 +140,7 @@ impl Parked {
                 let saved = parked.saved();
                 let ParkedEvent { event, other_ids, awaits, or_awaits } = parked;
                 let (name, id) = (Name::from(Sha256::digest(&json)), event.id());
-                let entry = Entry {
+                let mut entry = Entry {
                     id,
                     room_id: event.room_id().into(),
                     cited: [event.prev_events(), event.auth_events()].concat(),
@@ -148,6 +148,7 @@ impl Parked {
                     or_awaits,
                     other_ids,
                     provenance: *provenance,
+                    addition: 0,
                     is_skipped: false,
                     retry: None,
                     origin: Some(event.origin().into()),
@@ -157,19 +158,13 @@ impl Parked {
                     work,
                 };
                 let mut index = self.index.lock();
-                // The operator's word for an event outranks a stranger's: it may start a room.
                 let held = index.entries.get(&name);
-                // A replica that hands it back does not, or the stranger would regain its allowance.
-                let outranks = stranger.is_none() && !matches!(claim, Entitlement::Saved);
-                let is_posted = |it: &Entry| it.first_source() == Provenance::Operator;
+                let is_handed_back = matches!(claim, Entitlement::Saved);
                 let is_charged = held.is_some_and(|held| held.stranger.is_none());
                 let claim = if is_charged { Entitlement::Saved } else { claim };
-                let replaces = |held: &Entry| match held.is_acknowledged() {
-                    true if is_posted(&entry) && !is_posted(held) => true,
-                    true => held.stranger.is_some() && outranks,
-                    false => entry.is_acknowledged(),
-                };
-                if held.is_none_or(replaces) {
+                if held.is_none_or(|held| entry.outranks(held, is_handed_back)) {
+                    entry.provenance =
+                        held.map_or(*provenance, |it| it.first_source().max(*provenance));
                     if !self.has_room_for_work(&index, &entry)
                         || !self.charge(&index, &entry, claim)
                     {
@@ -182,6 +177,7 @@ impl Parked {
                     self.forget(&mut index, &name);
                     self.want_key_of(&entry);
                     index.additions += u64::from(entry.is_acknowledged());
+                    entry.addition = index.additions;
                     index.insert(name, entry);
                 }
                 outcomes.push(Ok(saved));
@@ -294,8 +290,8 @@ impl Parked {
         }
     }
 
-    /// Notes what another screening has made of an event. The disk keeps the old reason, which costs
-    /// one more screening after a restart.
+    /// Notes what another screening has made of an event. But for a [verdict](Self::save_verdicts), the
+    /// disk keeps the old reason, which costs one more screening after a restart.
     pub(super) fn now_awaits(&self, name: Name, screened: ParkedEvent) {
         let ParkedEvent { event, awaits, or_awaits, .. } = screened;
         let mut index = self.index.lock();
@@ -314,6 +310,31 @@ impl Parked {
         if is_unchanged {
             self.put_off(name, JobError::unavailable("the event's key does not count for it"));
         }
+    }
+
+    /// Stores the verdicts of those of the events that have one. The keys that led to them may be gone
+    /// after a restart. It blocks.
+    pub(super) fn save_verdicts(&self, names: &[Name]) -> Result<(), JobError> {
+        self.context.records.transact(|records| {
+            for name in names {
+                let entry = self
+                    .index
+                    .lock()
+                    .entries
+                    .get(name)
+                    .filter(|it| it.verdict().is_some())
+                    .cloned();
+                let Some(entry) = entry else { continue };
+                let stored = records.get(TABLE, name)?.unwrap_or_default();
+                let Some((_, json)) = split(&stored) else { continue };
+                records.put(
+                    TABLE,
+                    name,
+                    &[&serde_json::to_vec(&entry)?, &b"\n"[..], json].concat(),
+                )?;
+            }
+            Ok(())
+        })
     }
 
     /// Leaves an event parked for a while, because its room cannot take it yet.
@@ -381,15 +402,36 @@ impl Parked {
         }
         let deliverer = sender.as_deref();
         let seeking = by_room.into_iter().map(|(room_id, keys)| async move {
-            self.keys_of(&room_id).seek(keys, deliverer).await
+            let room_keys = self.keys_of(&room_id);
+            for key in room_keys.seek_quietly(keys, deliverer).await {
+                if self.is_missed(&room_id, &key).await {
+                    room_keys.note_missing(&key, deliverer);
+                }
+            }
         });
         futures::future::join_all(seeking).await;
         let index = self.index.lock();
         self.searches.lock().finished(now(), &sender, |key| is_awaited(&index, key));
     }
 
+    /// Whether anything waits for want of a key. A refused copy does not, but its children may.
+    async fn is_missed(&self, room_id: &RoomId, key: &MissingKey) -> bool {
+        let refused: Option<Vec<_>> = {
+            let index = self.index.lock();
+            let names = index.by_awaits.get(&(room_id.clone(), Awaits::Key(key.clone())));
+            let entries = names.into_iter().flatten().map(|name| &index.entries[name]);
+            entries.map(|it| it.verdict().map(|_| it.id)).collect()
+        };
+        let Some(refused) = refused else { return true };
+        let Some(room) = self.rooms.get(room_id).filter(|it| it.summary().waiting > 0) else {
+            return false;
+        };
+        let look = move |room: &mut LiveRoom| Ok(refused.iter().any(|id| room.is_awaited(id)));
+        room.run(Priority::Live, look).await.unwrap_or(true)
+    }
+
     fn want_key_of(&self, entry: &Entry) {
-        if let Awaits::Key(key) = &entry.awaits {
+        if let Some(key) = entry.wanted_key() {
             let sender = entry.source.sender().map(|sender| sender.name.clone());
             self.searches.lock().want(sender, (entry.room_id.clone(), key.clone()));
             self.key_wanted.notify_one();
@@ -438,15 +480,21 @@ impl Parked {
     }
 
     /// A number that rises whenever an acknowledged event is parked.
-    pub(super) fn additions(&self) -> u64 {
+    pub fn additions(&self) -> u64 {
         self.index.lock().additions
     }
 
     /// The names, after `after`, of the events that somebody may have been told are saved.
-    pub fn acknowledged(&self, after: Option<Name>, limit: usize) -> Vec<(Name, Provenance)> {
+    /// With `since`, only those that came after so many [additions](Self::additions).
+    pub fn acknowledged(
+        &self,
+        after: Option<Name>,
+        since: Option<u64>,
+        limit: usize,
+    ) -> Vec<(Name, Provenance)> {
         let index = self.index.lock();
-        let left =
-            index.entries.iter().filter(|(name, it)| Some(**name) > after && it.is_acknowledged());
+        let is_listed = |it: &Entry| it.is_acknowledged() && Some(it.addition) > since;
+        let left = index.entries.iter().filter(|(name, it)| Some(**name) > after && is_listed(it));
         left.map(|(name, it)| (*name, it.first_source())).take(limit).collect()
     }
 
@@ -461,9 +509,14 @@ impl Parked {
         })
     }
 
-    /// How many events are parked.
+    /// Whether there is nothing here, not even a refused copy.
+    pub(super) fn is_empty(&self) -> bool {
+        self.index.lock().entries.is_empty()
+    }
+
+    /// How many events the [overview](Self::overview) of all rooms has.
     pub fn count(&self) -> usize {
-        self.index.lock().entries.len()
+        self.overview(|_| true, usize::MAX, 0).iter().map(|it| it.events).sum()
     }
 
     /// What is parked for up to `most_rooms` of the `wanted` rooms, with `most_keys` keys for each.

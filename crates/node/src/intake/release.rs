@@ -64,8 +64,10 @@ impl Intake {
             }
         }
         staying.into_iter().for_each(|(index, it)| self.parked.now_awaits(names[index], it));
-        let intake = self.clone();
-        errors::blocking_job(move || intake.parked.remove(&done)).await
+        let (intake, names) = (self.clone(), names.to_vec());
+        let store =
+            move || intake.parked.remove(&done).and_then(|()| intake.parked.save_verdicts(&names));
+        errors::blocking_job(store).await
     }
 
     /// What stays of an event that is refused for good: nothing, unless it has been acknowledged.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roomstate_event::{EventError, EventId, Pdu, RoomId, RoomVersion, json};
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomId, RoomVersion, json};
 use roomstate_room::{HistoryError, begins_room};
 
 use super::parked::{Awaits, ParkedEvent};
@@ -137,10 +137,14 @@ impl Intake {
             }
         }
         for (room, keys, indices, events) in batches.into_values() {
-            let checked = keys.verify_all(&events).into_iter().zip(events);
+            // Without its room, an event awaits a key from our own sources.
+            let own = || self.rooms.context().keys.own_sources().of_signers(&events);
+            let (own, tried) = (room.is_none().then(own), keys.of_signers(&events));
+            let checked = keys.verify_all_under(&events, &tried).into_iter().zip(events);
+            let known = own.unwrap_or(tried);
             for ((index, other_ids), (outcome, event)) in indices.into_iter().zip(checked) {
                 let unchecked = ((event, other_ids), room.clone(), &keys);
-                screened.push((index, self.sort(arrival, unchecked, outcome)));
+                screened.push((index, self.sort(arrival, unchecked, &known, outcome)));
             }
         }
         screened.sort_by_key(|(index, _)| *index);
@@ -193,11 +197,13 @@ impl Intake {
         Ok(Ok(((event, other_ids), room, keys)))
     }
 
-    /// Where an event goes after the check of its signatures.
+    /// Where an event goes after the check of its signatures. It awaits a key beyond those that were
+    /// `known` before that check, so that none is missed which has come since.
     fn sort(
         &self,
         arrival: &Arrival,
         ((event, other_ids), room, keys): (Reading, Option<RoomHandle>, &RoomKeys),
+        known: &Keys,
         outcome: Result<Verified, Unverified>,
     ) -> Screened {
         let (source, its_room) = (&arrival.source, || Awaits::Room(event.room_id().into()));
@@ -208,35 +214,35 @@ impl Intake {
         let awaits = match (outcome, room) {
             // Like Synapse, we drop it. It is still fetched if another event or resident has built on it.
             (Ok(event), _)
-                if self.is_pushed_by_remote(source) && keys.is_under_expired_key(&event) =>
+                if arrival.is_pushed_by_remote() && keys.is_under_expired_key(&event) =>
             {
                 let reason = "the event's signing key had expired before its origin_server_ts";
                 return Screened::Refused(JobError::forbidden(reason));
             }
             (Ok(event), Some(room)) => return Screened::Ready(room, event),
             (Ok(_), None) => its_room(),
-            (Err(Unverified::Lacking(key)), room) => {
-                let counted =
-                    room.map_or_else(|| self.rooms.context().keys.own_sources(), |_| keys.clone());
-                or_awaits.push(Awaits::AnyKey(key.server.clone(), counted.count_of(&key.server)));
-                // One of its keys may have come between the check and that count.
-                if keys.unknown_keys(vec![&event]).is_empty() && !is_first(&event) {
-                    or_awaits.push(Awaits::Turn);
+            (Err(error), _) => {
+                let Some(key) = error.key_wanted_beside(known) else {
+                    return Screened::Refused(error.into());
+                };
+                or_awaits.push(Awaits::AnyKey(key.server.clone(), known.count_of(&key.server)));
+                // A bad signature may be by another key with that ID. That is likely if we asked for the
+                // event because somebody has built on it.
+                if matches!(error, Unverified::Lacking(_)) {
+                    Awaits::Key(key)
+                } else if is_too_early {
+                    its_room()
+                } else if matches!(source, Source::Fetched(_))
+                    || keys.has_notaries() && self.holds_under_own_keys(source, &event)
+                {
+                    Awaits::Key(key)
+                } else if arrival.is_acknowledged {
+                    or_awaits.push(Awaits::Key(key));
+                    Awaits::OtherCopy(error.to_string())
+                } else {
+                    return Screened::Refused(error.into());
                 }
-                Awaits::Key(key)
             }
-            // It may be under another key with that ID. That is worth waiting for if it is acknowledged,
-            // or if we asked for it because somebody has built on it.
-            (Err(error), _) => match keys.key_wanted_by(&error) {
-                Some(_) if is_too_early => its_room(),
-                Some(key) if arrival.is_acknowledged || matches!(source, Source::Fetched(_)) => {
-                    Awaits::Key(key)
-                }
-                Some(key) if keys.has_notaries() && self.holds_under_own_keys(source, &event) => {
-                    Awaits::Key(key)
-                }
-                _ => return Screened::Refused(error.into()),
-            },
         };
         or_awaits.retain(|it| *it != awaits);
         Screened::Park(ParkedEvent { event, other_ids, awaits, or_awaits })
@@ -246,10 +252,6 @@ impl Intake {
     fn holds_under_own_keys(&self, source: &Source, event: &Pdu) -> bool {
         let keys = self.rooms.context().keys.own_sources();
         self.charge_for_signatures(source, &keys, event).is_ok() && keys.verify(event).is_ok()
-    }
-
-    fn is_pushed_by_remote(&self, source: &Source) -> bool {
-        matches!(source, Source::Pushed(_)) && self.remote_server(source).is_some()
     }
 
     /// Charges for an event that takes more checks than most, before any is made. It refuses with a
@@ -322,5 +324,60 @@ fn may_be_create(incoming: &Incoming) -> bool {
         Incoming::Parsed(event) => event.is_create(),
         Incoming::Json(json) => str::from_utf8(json)
             .is_ok_and(|text| text.contains("m.room.create") || text.contains("\\u00")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{SigningKey, Template};
+
+    use super::*;
+    use crate::Settings;
+    use crate::rooms::{Context, Entitlement, Rooms};
+
+    #[tokio::test]
+    async fn a_key_that_comes_between_the_check_and_the_parking_wakes_the_event() {
+        for has_namesake in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let (name, data) = ("a.example".into(), folder.path().into());
+            let (context, _) =
+                Context::open(Settings { name, data, ..Settings::default() }, None).unwrap();
+            let intake =
+                Intake::open(Rooms::find(context.clone(), |_| false).unwrap(), || true).unwrap();
+            let [key, namesake] =
+                [1, 2].map(|it| SigningKey::from_seed("b.invalid", "k", [it; 32]));
+            let approve = |it: &SigningKey| {
+                context.keys.keyring().approve(it.server(), it.key_id(), it.verifying_key());
+            };
+            let template = Template {
+                room_id: format!("!{}", "A".repeat(43)),
+                sender: "@bo:b.invalid".into(),
+                event_type: "m.room.message".into(),
+                content: "{}".into(),
+                ..Template::default()
+            };
+            let event = template.build(RoomVersion::V12).unwrap().sign(&key);
+            let (room_id, json) = (RoomId::from(event.room_id()), event.to_json());
+            let event = Pdu::parse(json.as_bytes(), RoomVersion::V12).unwrap();
+            has_namesake.then(|| approve(&namesake));
+
+            let keys = context.keys.own_sources();
+            let (known, outcome) =
+                (keys.of_signers(std::slice::from_ref(&event)), keys.verify(&event));
+            assert_eq!(matches!(outcome, Err(Unverified::Bad(_))), has_namesake);
+            approve(&key);
+            let arrival = Arrival {
+                source: Source::Pushed("c.invalid".into()),
+                provenance: Provenance::Remote,
+                is_acknowledged: true,
+            };
+            let sorted = intake.sort(&arrival, ((event, Vec::new()), None, &keys), &known, outcome);
+            let Screened::Park(parked) = sorted else { panic!("the event is dropped") };
+            intake
+                .parked
+                .park(&arrival, None, vec![(parked, json.into(), Entitlement::Saved, 0)])
+                .unwrap();
+            assert!(intake.has_parked_due(&room_id), "{has_namesake}");
+        }
     }
 }

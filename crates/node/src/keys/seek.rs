@@ -115,7 +115,14 @@ impl RoomKeys {
 
     /// Asks for keys, beginning with the server that delivered their events. It returns those that
     /// were not found, which the status then names.
-    pub async fn seek(
+    pub async fn seek(&self, wanted: Vec<MissingKey>, deliverer: Option<&str>) -> Vec<MissingKey> {
+        let missing = self.seek_quietly(wanted, deliverer).await;
+        missing.iter().for_each(|key| self.note_missing(key, deliverer));
+        missing
+    }
+
+    /// Like [`seek`](Self::seek), for keys that may well not exist. The status does not name them.
+    pub(crate) async fn seek_quietly(
         &self,
         mut wanted: Vec<MissingKey>,
         deliverer: Option<&str>,
@@ -127,7 +134,6 @@ impl RoomKeys {
             false => self.seek_from_own_sources(&wanted, deliverer).boxed().await,
         }
         wanted.retain(|key| !self.has(key));
-        wanted.iter().for_each(|key| self.note_missing(key, deliverer));
         wanted
     }
 

@@ -212,12 +212,28 @@ impl Drop for Attempt<'_> {
 
 /// Takes back the copies that a replica could only park, because it lacked their room or their
 /// keys. Syncing the rooms does not find those.
-pub(super) async fn reclaim(replicas: &Replicas, replica: &ServerName) -> Result<(), ClientError> {
-    let mut after = Some(String::new());
+///
+/// Unless it `wants_all`, it asks only for what has been parked there since the last call that succeeded.
+pub(super) async fn reclaim(
+    replicas: &Replicas,
+    replica: &ServerName,
+    wants_all: bool,
+) -> Result<(), ClientError> {
+    if wants_all {
+        replicas.0.reclaimed.lock().remove(replica);
+    }
+    let since = replicas.0.reclaimed.lock().get(replica).copied();
+    let since = since.map(|Mark { run, additions }| format!("&run={run}&additions={additions}"));
+    let (since, mut after, mut mark) = (since.unwrap_or_default(), Some(String::new()), None);
     while let Some(cursor) = after {
-        let request = replicas.0.client.get(replica, format!("{PATH}?after={}", escape(&cursor)));
+        let request =
+            replicas.0.client.get(replica, format!("{PATH}?after={}{since}", escape(&cursor)));
         let request = request.lane(Lane::Bulk).max_response_bytes(MAX_PAGE_BYTES);
         let page: Page = request.send_insisting().await?.json().await?;
+        // What is parked while we turn the pages may sort before the cursor.
+        if cursor.is_empty() {
+            mark = page.mark;
+        }
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for (index, event) in page.events.iter().enumerate() {
             let provenance = page.provenances.get(index).copied().unwrap_or_default();
@@ -236,6 +252,7 @@ pub(super) async fn reclaim(replicas: &Replicas, replica: &ServerName) -> Result
         }
         after = page.next.filter(|next| *next != cursor);
     }
+    replicas.0.reclaimed.lock().extend(mark.map(|mark| (replica.clone(), mark)));
     Ok(())
 }
 
@@ -375,6 +392,16 @@ pub(crate) fn room_id_of(event: &[u8]) -> Option<RoomId> {
 #[derive(Deserialize)]
 struct Cursor {
     after: String,
+    /// With `additions`, the [`Mark`] up to which the asker has everything.
+    run: Option<u32>,
+    additions: Option<u64>,
+}
+
+/// How many events a server had parked in one of its runs.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Mark {
+    run: u32,
+    additions: u64,
 }
 
 /// Some parked events.
@@ -387,16 +414,23 @@ pub struct Page {
     pub provenances: Vec<Provenance>,
     /// The `after` of the next page.
     pub next: Option<String>,
+    /// A moment before the page was read.
+    pub mark: Option<Mark>,
 }
 
 /// Lists the parked events that a replica may have acknowledged, or held copies of.
 async fn hand_back(
     State(replicas): State<Replicas>,
-    Query(Cursor { after }): Query<Cursor>,
+    Query(Cursor { after, run, additions }): Query<Cursor>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     if !replicas.0.context.settings.is_replica(&request.origin) {
         return Ok(Json(Page::default()));
     }
-    errors::blocking(move || Ok(Json(replicas.host().acknowledged_parked(&after)?))).await
+    let own = replicas.0.syncing.runs.own;
+    let mark = replicas.0.context.parked().map(|it| Mark { run: own, additions: it.additions() });
+    let since = additions.filter(|_| run == Some(own));
+    let read =
+        move || Ok(Json(Page { mark, ..replicas.host().acknowledged_parked(&after, since)? }));
+    errors::blocking(read).await
 }

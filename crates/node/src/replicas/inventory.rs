@@ -375,7 +375,7 @@ async fn hold_rooms_of(
         }
         // The rooms come first, so that no parked create event starts one of them otherwise.
         if page.version != seen || seen == UNSEEN {
-            copies::reclaim(replicas, replica).await?;
+            copies::reclaim(replicas, replica, seen == UNSEEN).await?;
         }
         // A page comes last, because it tells whether the run is still the same.
         if seen == UNSEEN {

@@ -14,7 +14,7 @@ mod records;
 mod returning;
 mod watching;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -70,6 +70,8 @@ struct Shared {
     in_sync: StoredInSync,
     generations: Generations,
     taken: records::Taken,
+    /// Up to where we have each replica's parked events.
+    reclaimed: Mutex<HashMap<ServerName, copies::Mark>>,
     /// The replicas whose lists of rooms are to be read again, although they have not changed.
     to_reread: Mutex<HashSet<ServerName>>,
     /// The rooms that have gone with a forgotten join, since those lists were read.
@@ -111,7 +113,12 @@ pub trait Host: Send + Sync + 'static {
     fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError>;
 
     /// A page of the parked events whose deliverers were told that they are saved. It blocks.
-    fn acknowledged_parked(&self, after: &str) -> Result<copies::Page, JobError>;
+    /// With `since`, it leaves out those of earlier runs, and so many of this one.
+    fn acknowledged_parked(
+        &self,
+        after: &str,
+        since: Option<u64>,
+    ) -> Result<copies::Page, JobError>;
 }
 
 impl FromRef<Replicas> for Keyring {
@@ -148,6 +155,7 @@ impl Replicas {
             list: Mutex::new(names.iter().map(replica).collect()),
             inventory: Mutex::new(inventory),
             wake: Notify::new(),
+            reclaimed: Mutex::default(),
             to_reread: Mutex::default(),
             discarded: Mutex::default(),
             are_heard,

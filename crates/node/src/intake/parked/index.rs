@@ -21,7 +21,7 @@ pub enum Awaits {
     AnyKey(ServerName, usize),
     Room(RoomId),
     /// This copy was acknowledged, and has then been refused for this reason. It is kept so that the
-    /// event is never denied, and does not count as waiting.
+    /// event is never denied, and does not count as waiting. A further key may still wake it.
     OtherCopy(String),
 }
 
@@ -47,6 +47,7 @@ pub(super) struct Index {
     pub by_awaits: BTreeMap<(RoomId, Awaits), BTreeSet<Name>>,
     /// The entries that count as work.
     pub costly: BTreeSet<Name>,
+    /// What counts against `parked_mib`.
     pub trusted_bytes: usize,
     /// How many acknowledged events have been parked in this run.
     pub additions: u64,
@@ -65,6 +66,9 @@ pub(super) struct Entry {
     /// What would do as well.
     #[serde(default = "unrecorded")]
     pub or_awaits: Vec<Awaits>,
+    /// Which of this run's [additions](Index::additions) it was, or 0.
+    #[serde(skip)]
+    pub addition: u64,
     /// Whether its room has gone on without it.
     #[serde(skip)]
     pub is_skipped: bool,
@@ -102,6 +106,35 @@ impl Entry {
             (_, Some(_)) => Provenance::Remote,
             (_, None) => self.provenance,
         }
+    }
+
+    /// Whether this says more for the event than an entry that is `held` for the same bytes.
+    pub fn outranks(&self, held: &Self, is_handed_back: bool) -> bool {
+        let is_in_replica_s_room =
+            self.stranger.is_none() && matches!(self.source, Source::Fetched(_));
+        if !held.is_acknowledged() {
+            self.is_acknowledged()
+        } else if is_in_replica_s_room && held.verdict().is_some() && self.verdict().is_none() {
+            true
+        } else if held.stranger.is_some() && is_handed_back {
+            // Otherwise the stranger would regain its allowance.
+            self.first_source() == Provenance::Operator
+        } else {
+            self.first_source() > held.first_source()
+        }
+    }
+
+    /// A refused copy may stay for good, and must not keep out the events that wait.
+    fn trusted_bytes(&self) -> usize {
+        if self.stranger.is_none() && self.verdict().is_none() { self.bytes } else { 0 }
+    }
+
+    /// The key that it awaits, or that would overturn its verdict.
+    pub fn wanted_key(&self) -> Option<&MissingKey> {
+        self.or_awaits.iter().chain([&self.awaits]).find_map(|awaits| match awaits {
+            Awaits::Key(key) => Some(key),
+            _ => None,
+        })
     }
 
     pub fn retry_at(&self) -> Option<Time> {
@@ -147,7 +180,7 @@ impl Index {
         for awaited in entry.all_awaited() {
             self.by_awaits.entry(awaited).or_default().insert(name);
         }
-        self.trusted_bytes += if entry.stranger.is_none() { entry.bytes } else { 0 };
+        self.trusted_bytes += entry.trusted_bytes();
         self.costly.extend((entry.work > 0).then_some(name));
         self.entries.insert(name, entry);
     }
@@ -155,7 +188,7 @@ impl Index {
     pub fn remove(&mut self, name: &Name) -> Option<Entry> {
         let entry = self.entries.remove(name)?;
         self.costly.remove(name);
-        self.trusted_bytes -= if entry.stranger.is_none() { entry.bytes } else { 0 };
+        self.trusted_bytes -= entry.trusted_bytes();
         for id in &entry.cited {
             let others = self.citations.remove(id).and_then(|count| count.checked_sub(1));
             self.citations.extend(others.filter(|count| *count > 0).map(|count| (*id, count)));

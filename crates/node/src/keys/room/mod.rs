@@ -2,6 +2,7 @@
 
 pub(super) mod verified;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
@@ -90,7 +91,8 @@ impl RoomKeys {
     /// Servers learn of that at different times, so it must never decide whether an event counts.
     pub(crate) fn is_under_expired_key(&self, event: &Pdu) -> bool {
         event.required_signers().any(|signer| {
-            let expired = self.store.keyring().expired_keys(&signer, event);
+            let mut expired = self.store.keyring().expired_keys(&signer, event);
+            expired.extend(&self.retired_before(&signer, event.origin_server_ts()));
             if event.verify_signer(&signer, &expired).is_err() {
                 return false;
             }
@@ -104,18 +106,45 @@ impl RoomKeys {
         })
     }
 
+    /// The keys that the room's own documents show as retired. We may have no other word of them.
+    fn retired_before(&self, server: &str, unix_ms: i64) -> Keys {
+        let mut keys = Keys::default();
+        let Some(room) = self.notarised().map(RwLock::read) else { return keys };
+        let documents = || room.documents_of(server).iter().chain(room.spare_documents_of(server));
+        let retired = || documents().flat_map(KeyDocument::keys).filter(|it| it.retired);
+        let later = retired().filter(|it| it.valid_until_ms >= unix_ms);
+        let later = BTreeSet::from_iter(later.map(|it| (&it.id, it.key.as_bytes())));
+        for listed in retired().filter(|it| !later.contains(&(&it.id, it.key.as_bytes()))) {
+            keys.insert(server, &listed.id, listed.key);
+        }
+        keys
+    }
+
     /// Checks many events, in under half the time of checking each. It blocks.
     pub fn verify_all(&self, events: &[Pdu]) -> Vec<Result<Verified, Unverified>> {
-        let keys =
-            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
+        self.verify_all_under(events, &self.of_signers(events))
+    }
+
+    /// A copy of the keys that are known now of these events' signers.
+    pub(crate) fn of_signers(&self, events: &[Pdu]) -> Keys {
+        self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)))
+    }
+
+    /// Like [`verify_all`](Self::verify_all), for a caller that must know [which keys](Self::of_signers)
+    /// were tried.
+    pub(crate) fn verify_all_under(
+        &self,
+        events: &[Pdu],
+        keys: &Keys,
+    ) -> Vec<Result<Verified, Unverified>> {
         let secret = rand::random();
         // A batch has to try such keys one by one, and `judge` would then try them all again.
-        let passed =
-            match events.iter().any(|event| candidates(event, &keys).any(|count| count > 1)) {
-                true => vec![false; events.len()],
-                false => roomstate_event::verify_all(events, &keys, secret),
-            };
-        events.iter().zip(passed).map(|(event, passed)| self.judge(event, passed, &keys)).collect()
+        let passed = match events.iter().any(|event| candidates(event, keys).any(|count| count > 1))
+        {
+            true => vec![false; events.len()],
+            false => roomstate_event::verify_all(events, keys, secret),
+        };
+        events.iter().zip(passed).map(|(event, passed)| self.judge(event, passed, keys)).collect()
     }
 
     /// Revises the `outcomes` that the keys in `tried` have given. It blocks. A server can have any
@@ -126,8 +155,7 @@ impl RoomKeys {
         outcomes: Vec<Result<Verified, Unverified>>,
         tried: &Keys,
     ) -> Vec<Result<Verified, Unverified>> {
-        let keys =
-            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
+        let keys = self.of_signers(events);
         let mut new = Keys::default();
         for (server, key_id, key) in keys.iter().filter(|it| !tried.contains(it.0, it.1, it.2)) {
             new.insert(server, key_id, *key);
@@ -174,18 +202,9 @@ impl RoomKeys {
         unknown
     }
 
-    /// The key that might make an event count after all. A bad signature may be by another key
-    /// with the same ID, which its server has shown to somebody else.
+    /// The key that is [wanted beside](Unverified::key_wanted_beside) those that are known now.
     pub(crate) fn key_wanted_by(&self, error: &Unverified) -> Option<MissingKey> {
-        match error {
-            Unverified::Lacking(key)
-            | Unverified::NoNotary(key)
-            | Unverified::NotNotarised(key) => Some(key.clone()),
-            Unverified::Bad(SignatureError::Bad { server, key_id }) => {
-                Some(self.with_keys(|keys| MissingKey::beside(keys, server, key_id)))
-            }
-            Unverified::Bad(_) => None,
-        }
+        self.with_keys(|keys| error.key_wanted_beside(keys))
     }
 
     /// Whether a key has become known that may be the one that was missing.
@@ -384,7 +403,7 @@ impl RoomKeys {
         }
     }
 
-    pub(super) fn note_missing(&self, key: &MissingKey, deliverer: Option<&str>) {
+    pub(crate) fn note_missing(&self, key: &MissingKey, deliverer: Option<&str>) {
         if self.missing_list().lock().note(now(), key.clone(), deliverer.map(Into::into)) {
             let (room, server, key_id) = (self.room_id(), &*key.server, &key.key_id);
             tracing::warn!(room, server, key_id, deliverer, "cannot find a signing key");

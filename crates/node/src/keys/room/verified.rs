@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Deref;
 
-use roomstate_event::{Pdu, SignatureError};
+use roomstate_event::{Keys, Pdu, SignatureError};
 use roomstate_federation::{KeyDocument, MatrixError};
 use roomstate_protocol::Timers;
 
@@ -43,6 +43,18 @@ pub enum Unverified {
 impl Unverified {
     /// The field of a 503 that tells its receiver to get the key signed by a notary itself.
     pub(crate) const UNSIGNED_KEY: &str = "org.roomstate.unsigned_key";
+
+    /// The key that might make the event count after all. A bad signature may be by another key
+    /// with the same ID as one that was `tried`, which its server has shown to somebody else.
+    pub(crate) fn key_wanted_beside(&self, tried: &Keys) -> Option<MissingKey> {
+        match self {
+            Self::Lacking(key) | Self::NoNotary(key) | Self::NotNotarised(key) => Some(key.clone()),
+            Self::Bad(SignatureError::Bad { server, key_id }) => {
+                Some(MissingKey::beside(tried, server, key_id))
+            }
+            Self::Bad(_) => None,
+        }
+    }
 }
 
 impl Verified {
