@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::lost_names::Probation;
 use crate::table::Table;
 
 /// Beyond this, a login ends the oldest session of its account.
@@ -43,6 +42,14 @@ pub(crate) struct Account {
     pub probation: Option<Probation>,
     /// The oldest first.
     devices: Vec<Device>,
+}
+
+/// What is kept of an account whose name may have been a lost one's.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Probation {
+    pub registered_ts: i64,
+    /// The rooms that did not know the name before.
+    pub cleared: BTreeSet<RoomId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,27 +5,15 @@
 
 use std::collections::BTreeSet;
 
-use roomstate_event::RoomId;
 use roomstate_federation::{MatrixError, now_ms};
-use serde::{Deserialize, Serialize};
 
-use crate::accounts::hash;
+use crate::accounts::{Probation, hash};
 use crate::api::Api;
 
-/// What is kept of an account whose name may have been another's.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Probation {
-    registered_ts: i64,
-    /// The rooms that did not know the name before.
-    cleared: BTreeSet<RoomId>,
-}
-
-impl Probation {
-    /// That of an account which is made now with the common token, if any loss has ever been accepted.
-    pub fn of_new_account(api: &Api) -> Option<Self> {
-        let probation = Self { registered_ts: now_ms(), cleared: BTreeSet::new() };
-        crate::registration_tokens::are_any_retired(&api.retired_tokens).then_some(probation)
-    }
+/// That of an account which is made now with the common token, if any loss has ever been accepted.
+pub(crate) fn probation_of_new_account(api: &Api) -> Option<Probation> {
+    let probation = Probation { registered_ts: now_ms(), cleared: BTreeSet::new() };
+    crate::registration_tokens::are_any_retired(&api.retired_tokens).then_some(probation)
 }
 
 /// The name that the operator gives back to whoever has this token.

@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::accounts::{Registration, check_lengths, hash, name_in_use, random_text};
 use crate::api::Api;
 use crate::limits::name_of;
-use crate::lost_names::{self, Probation};
+use crate::lost_names;
 use crate::wire::{Answer, Call, id, reply};
 
 const TOKEN_STAGE: &str = "m.login.registration_token";
@@ -109,7 +109,9 @@ async fn create(
         }
         None => {
             let (user, probation) = match &registration.returned {
-                None => (unused_user_id(api, &name).await?, Probation::of_new_account(api)),
+                None => {
+                    (unused_user_id(api, &name).await?, lost_names::probation_of_new_account(api))
+                }
                 Some(returned) if *returned == name => (user_id(api, &name)?, None),
                 Some(returned) => {
                     return Err(MatrixError::forbidden(format!(

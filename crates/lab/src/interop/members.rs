@@ -266,7 +266,9 @@ impl Servers<'_> {
         ensure!(claims == json!([user.id(), "verified", "witnesses"]), "{status}");
         arrives(listener, room, &user.say(room, "Me too")?)?;
         let join = text(status, "event_id")?;
-        let state = get(&self.host, &format!("/rooms/{room}/state/{join}?inline=false"))?;
+        // The member may have handed the join to its witness, and not to the host.
+        let path = format!("/rooms/{room}/state/{join}?inline=false");
+        let state = eventually("the host has the join", || get(&self.host, &path))?;
         ensure!(state["state_hash"] == status["state_hash"], "{status} differs from {state}");
         Ok(())
     }
