@@ -13,3 +13,5 @@
 **Cost.** A setting, which the operator needs for each lost user. The thief's join is still made before it is locked out. An open invite of the lost user can be accepted, as any invite of a name without an account can. The dates are from this server's clock.
 
 **What failed.** Refusing such a join by its template was not built: the room can also come back through another user.
+
+**What the first fix got wrong.** A model that tested it found that the new account's display name followed its join into the private room. Each room is now searched before it gets a name, and a held one before a join.

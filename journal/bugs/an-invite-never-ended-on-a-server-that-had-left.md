@@ -11,3 +11,5 @@
 **Test.** The scenario `invite-ends-on-a-member-that-has-left`.
 
 **Cost.** Those requests, for as long as the invite is open.
+
+**What the first fix got wrong.** A model that tested it found that any server's word ended the invite for good. Now only a former member's witnesses are asked, or servers with a user who may kick, and none of them may disagree.

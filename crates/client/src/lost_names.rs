@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use roomstate_event::RoomId;
 use roomstate_federation::{MatrixError, now_ms};
 
 use crate::accounts::{Probation, hash};
@@ -25,9 +26,18 @@ pub(crate) fn returned_to(api: &Api, token: &str) -> Option<String> {
 
 /// Refuses an account that has come upon the rooms of another. Call it after learning a user's place in a room, and before acting on that.
 pub(crate) async fn require_own_name(api: &Api, user: &str) -> Result<(), MatrixError> {
+    require_own_name_in(api, user, || api.users.readable_rooms(user)).await
+}
+
+/// The same for certain rooms.
+pub(crate) async fn require_own_name_in(
+    api: &Api,
+    user: &str,
+    rooms: impl FnOnce() -> Vec<RoomId>,
+) -> Result<(), MatrixError> {
     let probation = api.accounts.table.read(|it| it.get(user)?.probation.clone());
     let Some(Probation { registered_ts, cleared }) = probation else { return Ok(()) };
-    for room_id in api.users.readable_rooms(user).into_iter().filter(|it| !cleared.contains(it)) {
+    for room_id in rooms().into_iter().filter(|it| !cleared.contains(it)) {
         if api.host.has_acted_before(room_id.clone(), user.into(), registered_ts).await? {
             return Err(MatrixError::forbidden(
                 "this name belonged to an account that the server has lost. If that was yours, \

@@ -66,6 +66,8 @@ async fn join_through(
     reason: Option<String>,
 ) -> Answer {
     let is_held = api.users.holds(&room_id);
+    let held = || Vec::from_iter(is_held.then(|| room_id.clone()));
+    crate::lost_names::require_own_name_in(api, user, held).await?;
     api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
     let place =
         if is_held { None } else { Some(places::reserve(api, user, Some(&room_id)).await?) };

@@ -104,7 +104,7 @@ async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
         .collect()
 }
 
-/// Whether the first of a room's servers that answers says that an invite has ended.
+/// Whether one of some servers says that an invite has ended, and none says otherwise.
 pub async fn has_ended_at(
     matrix: &Matrix,
     servers: &[ServerName],
@@ -112,16 +112,17 @@ pub async fn has_ended_at(
     (user, event_id): (&str, EventId),
 ) -> bool {
     let question = [Question { user_id: user.into(), event_id, received_ts: None }];
+    let mut answers = Vec::new();
     for server in servers {
         let asking = timeout(
             Timers::DEFAULT.matrix.invite_check,
             ask_server(matrix, server, room_id, &question),
         );
         if let Ok([Some(has_ended)]) = asking.await.as_deref() {
-            return *has_ended;
+            answers.push(*has_ended);
         }
     }
-    false
+    answers.into_iter().min().unwrap_or(false)
 }
 
 async fn ask_server(

@@ -134,7 +134,8 @@ impl Inner {
     }
 
     /// This member's witnesses.
-    pub(crate) fn witnesses(&self) -> impl Iterator<Item = ServerName> {
+    /// The witnesses of this membership.
+    pub fn witnesses(&self) -> impl Iterator<Item = ServerName> {
         self.policy.witnesses().iter().cloned()
     }
 

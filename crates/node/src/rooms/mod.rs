@@ -83,7 +83,9 @@ pub use self::outdated::{Act, Sign, note_sign, require_current, until_current};
 pub(crate) use self::outdated::{last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_kept_by_resolution, is_out};
-pub use self::own_place::{other_servers, remaining_without_us, require_not_left_behind};
+pub use self::own_place::{
+    other_servers, remaining_with_power_over, remaining_without_us, require_not_left_behind,
+};
 pub use self::preload::{preload, preload_residents};
 pub(crate) use self::present::{ACL, Unwanted, require_harmless};
 pub use self::present::{

@@ -1,6 +1,6 @@
 //! Whether this server still has a place in a room, by the events that it holds.
 
-use roomstate_event::ServerName;
+use roomstate_event::{ServerName, is_user_of, json};
 use roomstate_federation::HostPort;
 
 use super::live::door::is_removed_behind_gap;
@@ -68,6 +68,23 @@ pub fn remaining_without_us(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobE
         true => other_servers(room),
         false => Ok(Vec::new()),
     }
+}
+
+/// Those of them that had a user who may kick `target`, when this server lost its place.
+pub fn remaining_with_power_over(
+    room: &mut LiveRoom,
+    target: &str,
+) -> Result<Vec<ServerName>, JobError> {
+    let (mut names, state) = (remaining_without_us(room)?, room.present().state()?);
+    let (levels, create) =
+        (room.setting(state, "m.room.power_levels")?, room.event_at(Default::default())?);
+    let levels = super::Levels { levels: levels.as_ref(), create: &create };
+    let listed = levels.levels.and_then(|it| json::get(it.content(), "users"));
+    let listed = listed.into_iter().flat_map(json::members).map(|(user, _)| user.into());
+    let mut users = Vec::<String>::from_iter(listed.chain(super::creators(&create)));
+    users.retain(|user| levels.lets_kick(user, target));
+    names.retain(|name| users.iter().any(|user| is_user_of(name, user)));
+    Ok(names)
 }
 
 /// Refuses to place another server's join, knock or leave in a room that goes on without us.

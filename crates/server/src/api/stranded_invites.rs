@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roomstate_event::{RoomId, ServerName};
-use roomstate_node::rooms::remaining_without_us;
+use roomstate_node::rooms::{remaining_with_power_over, remaining_without_us};
 use roomstate_node::{JobError, Priority};
 use roomstate_protocol::Timers;
 
@@ -23,13 +23,29 @@ pub(super) async fn remaining_servers(
     }
 }
 
-/// Asks those servers from time to time.
+/// Whose word ends a user's invite: a former member's witnesses, or servers that could take it back anyway.
+async fn trusted_servers(
+    server: &Server,
+    room_id: &RoomId,
+    user: String,
+) -> Result<Vec<ServerName>, JobError> {
+    match (server.members.in_charge(room_id), server.rooms.get(room_id)) {
+        (Some(member), _) => Ok(member.witnesses().filter(|_| member.ending().is_some()).collect()),
+        (None, Some(room)) => {
+            room.run(Priority::Bulk, move |it| remaining_with_power_over(it, &user)).await
+        }
+        (None, None) => Ok(Vec::new()),
+    }
+}
+
+/// Asks from time to time.
 pub(crate) async fn keep_asking(server: Arc<Server>) {
     loop {
         tokio::time::sleep(Timers::DEFAULT.matrix.stranded_invite_looks).await;
         let Some(users) = server.users.get() else { continue };
         for (user, room_id, invite) in users.unheard_invites() {
-            let mut servers = remaining_servers(&server, &room_id).await.unwrap_or_default();
+            let mut servers =
+                trusted_servers(&server, &room_id, user.clone()).await.unwrap_or_default();
             servers.truncate(ASKED);
             if roomstate_matrix::has_ended_at(&server.matrix, &servers, &room_id, (&user, invite))
                 .await

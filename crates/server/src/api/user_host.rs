@@ -172,6 +172,7 @@ impl roomstate_client::Host for UserHost {
         self.with_server(async move |server| {
             let Some(member) = server.members.in_charge(&room_id) else {
                 let search = move |room: &mut roomstate_node::LiveRoom| {
+                    room.require_serving()?;
                     let mut all =
                         room.positions_of(MEMBER, &user, room.all_positions()).into_iter();
                     Ok(all.any(|it| {
