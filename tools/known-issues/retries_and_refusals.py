@@ -56,6 +56,7 @@ def await_residence(server, room):
     require(within(90, lambda: join_status(server, room).get("stage") == "resident"), f"{server} does not become a resident")
 
 
+@must_hold
 def chat_with_another_user_is_another_room():
     """CreateRoom for a chat with Bob gets 429. The room shows all the same, so Alice invites Bob and talks. She then creates a
     chat with Carol, who must not read that talk. In the control the first request succeeds."""
@@ -123,6 +124,7 @@ def one_room_s_loss_stops_no_other_user():
     require_first_sync(carol, own)
 
 
+@must_hold
 def invite_gets_no_join_signed_for_a_banned_user():
     """A server holds the ban of its own user. Another server in the room invites that user, and offers a template from before
     the ban. The join must get 403, and nothing may be signed. In the control there is no invite."""
@@ -174,6 +176,7 @@ def kicked_user_of_a_member_can_scroll_back():
     require("mine" in bodies(mia.scroll(room)), "the pages lack the user's own message")
 
 
+@must_hold
 def banned_user_of_a_stand_in_can_dismiss_the_room():
     """A server asked to be a member, and became a resident because its witness is silent. Its user is banned, and then leaves,
     as clients do to dismiss a room. In the control the server is a resident by choice."""
@@ -212,6 +215,7 @@ def last_server_in_a_room_can_talk_and_leave():
     require(said.status == left.status == 200, f"a message gets {said.status} for 10 s, and the leave {left}")
 
 
+@must_hold
 def vanished_server_stops_no_repeated_join():
     """A server joins Alice's room and vanishes. Alice, whom nobody can remove, joins again as bots do at each start.
     In the control that server stays up."""
@@ -228,6 +232,7 @@ def vanished_server_stops_no_repeated_join():
     require(reply.status == 200, f"for 45 s the join of the room's creator gets {reply}")
 
 
+@must_hold
 def registration_takes_its_own_name_and_password():
     """A registration gets 429. Its user tries another name and password in the same session. If that gets 200, they must work.
     In the control there is no first try."""
@@ -249,6 +254,7 @@ def registration_takes_its_own_name_and_password():
         require(login.status == 200, f"registering `second` gets 200 for {reply.json.get('user_id')}, and its login {login}")
 
 
+@must_hold
 def invite_keeps_its_room_s_name_after_a_member_has_left():
     """A user of a member is invited, and the member's only joined user leaves. GET /invites must still name the room.
     In the control that user stays."""
@@ -264,6 +270,7 @@ def invite_keeps_its_room_s_name_after_a_member_has_left():
     require("m.room.name" in types, f"the invite's room_state has only {types}")
 
 
+@must_hold
 def owed_name_undoes_no_later_nickname():
     """Mia sets her display name while one room is out of reach. When that is back, she takes a nickname there. The older
     name must not replace it. In the control the room stays in reach."""
@@ -339,6 +346,7 @@ def ban_comes_once_after_a_lost_disk():
     require(timeline.get("limited") or not timeline.get("events"), "the ban comes a second time, without `limited`")
 
 
+@must_hold
 def one_liar_ends_no_local_invite():
     """Alice invites Bob, of the same server, and leaves. A server without any power says that the invite has ended.
     Bob must still be shown it. In the control that server tells the truth."""
@@ -354,6 +362,7 @@ def one_liar_ends_no_local_invite():
     throughout(2, lambda: require(room in bob.ok("GET", "sync")["rooms"]["invite"], "the invite, which stands, is gone from /sync"))
 
 
+@must_hold
 def lost_name_s_new_account_writes_nothing_into_its_rooms():
     """Bob's account goes with a disk, and somebody else registers the name. That account must not write into Bob's private
     room, as it can by a join with a display name. In the control it takes another name."""

@@ -70,7 +70,7 @@ class User:
             call, answer = self.log_in("MAIN")
         if not self.token or call["code"] == 403:
             session = {"session": f"the-session-of-{self.name}-{next(NUMBERS)}"}
-            self.raw("POST", "register", {"auth": session | {"type": "m.login.registration_token", "token": self.server.registration_token}})
+            self.raw("POST", "register", {"auth": session | {"type": "m.login.registration_token", "token": self.server.token_for(self.name)}})
             call, answer = self.raw("POST", "register", {"auth": session | {"type": "m.login.dummy"}, "username": self.name,
                                                          "password": "password of " + self.name, "device_id": "MAIN"})
         self.token = answer.get("access_token", self.token)

@@ -96,14 +96,19 @@ class Server:
     def registration_token(self) -> str:
         return f"a-token-for-the-checker-{self.losses}"
 
+    def token_for(self, name: str) -> str:
+        """After a loss, the operator gives each user its name back."""
+        return f"{self.registration_token}-{name}" if self.losses else self.registration_token
+
     def start(self) -> None:
+        returned = ["--set=client.returned_names=" + ",".join(f"{it}:{self.token_for(it)}" for it in "abc")] * bool(self.losses)
         with open(self.cluster.folder / "logs" / f"{self.label}.log", "ab") as log:
             log.write(f"--- started at {self.cluster.now()}\n".encode())
             log.flush()
             self.process = subprocess.Popen(
                 [self.cluster.program, "serve", "--trial", "--name", self.name, "--listen", self.name, "--api-listen", f"{self.address}:{LOCAL}",
                  f"--set=client.listen={self.address}:{CLIENT}", f"--set=client.registration_token={self.registration_token}",
-                 "--data", self.data, "--signing-key", self.key, *self.flags],
+                 "--data", self.data, "--signing-key", self.key, *returned, *self.flags],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=20000 + self.number, env=os.environ | self.environment)
 
     def send_signal(self, how: int) -> None:

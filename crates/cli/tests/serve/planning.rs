@@ -343,6 +343,9 @@ fn a_late_retry_of_a_message_undoes_no_ban() {
         }
         let ban = ban_and_demote(&node, &room_id, &demotion);
         assert_eq!([(); 2].map(|()| send(&node, &room_id, &late).status), [status; 2]);
+        if loses_disk {
+            send(&node, &room_id, &late).assert_error(403, "M_FORBIDDEN");
+        }
         event_id(&send(&node, &room_id, &message(&node.user("alice"), "merging")));
         assert_eq!(entry_of_bob(&node, &room_id), ban);
         let export = node.get(&room_path(&room_id, "export")).bytes;
@@ -595,7 +598,7 @@ fn a_member_s_invite_that_is_signed_late_undoes_no_ban() {
 fn a_member_s_late_retry_of_a_message_is_refused_only_if_it_may_have_left_and_would_undo_something()
 {
     for (loses_disk, is_demoted, status) in
-        [(true, true, 403), (true, false, 200), (false, true, 200)]
+        [(true, true, 403), (true, false, 200), (false, true, 200), (false, false, 200)]
     {
         let (_cast, replica, mut member, room_id, demotion) = moderating_member();
         let late = message(&member.user("new"), "late");
