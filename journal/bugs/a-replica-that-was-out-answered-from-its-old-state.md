@@ -12,4 +12,4 @@
 
 **Test.** The scenario `replica-that-was-out-catches-up-before-it-answers`.
 
-**Cost.** If two of three replicas fail together, the third stops answering after 30 seconds, until one is back or `accept-loss` gives them up. Within those 30 seconds it may still give an old answer.
+**Cost.** If two of three replicas fail together, the third stops answering after 30 seconds, until one that has heard both its replicas is back, or `accept-loss` gives them up. Within those 30 seconds it may still give an old answer.

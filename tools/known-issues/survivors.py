@@ -19,15 +19,14 @@ from lib.federation import (
 from lib.hostile import Hostile, new_key, public, redacted, signature
 from lib.members import Links
 from lib.operating import Operated
-from lib.scenarios import CONTROL, FOLDER, Background, require, run, set_up, within
+from lib.scenarios import CONTROL, FOLDER, Background, must_hold, require, run, set_up, within
 
 SILENCE_S = 5
 SHORT_SILENCE = f"--set=limits.replica_silence_ms={SILENCE_S}000"
 
 
-def survivor_answers_once_one_replica_is_back():
-    """Two of three replicas are down for longer than `replica_silence_ms`. One comes back with its disk. The one that ran
-    throughout must answer reads again. In the control both come back."""
+def outlive_two_replicas():
+    """Two of three replicas are down for longer than `replica_silence_ms`. One comes back with its disk, and in the control both."""
     with set_up():
         survivor, second, third = replicas(3, flags=[SHORT_SILENCE])
         ada = Person(survivor, "ada")
@@ -38,6 +37,21 @@ def survivor_answers_once_one_replica_is_back():
         for server in [second, third][:1 + CONTROL]:
             server.launch()
         require(within(30, lambda: second.call("/health").status == 200), "the second replica does not start")
+    return survivor, ada, room, said
+
+
+def survivor_syncs_once_one_replica_is_back():
+    """Two of three replicas were down, and one is back. The one that ran throughout must answer a sync. In the control both are back."""
+    _, ada, room, _ = outlive_two_replicas()
+    reply = patiently(30, lambda: ada.ask("GET", "sync"))
+    require(reply.status == 200 and room.encode() in reply.body, f"30 s after one replica is back, /sync gets {reply}")
+
+
+@must_hold
+def survivor_answers_once_one_replica_is_back():
+    """Two of three replicas were down, and one is back. The one that ran throughout must give the state at an old event.
+    In the control both are back."""
+    survivor, ada, room, said = outlive_two_replicas()
     reply = patiently(30, lambda: survivor.state(room, said))
     require(reply.status == 200, f"30 s after one replica is back, the state at an old event gets {reply}, "
                                  f"/sync {ada.ask('GET', 'sync').status}, and a backup {survivor.call(f'{API}/backup').status}")
@@ -151,6 +165,7 @@ def new_resident_denies_none_of_its_acknowledged_events():
     require(reply.status == 503 or b'"new"' in reply.body, f"the server that has acknowledged the new topic gives {reply}")
 
 
+@must_hold
 def deletion_destroys_no_undelivered_ban():
     """While the room's other resident is down, its last user is banned, and the room is deleted without force. Either the deletion
     is refused, or that resident learns of the ban. In the control it is up."""
@@ -189,4 +204,4 @@ def damaged_key_does_not_destroy_its_sound_copy():
 
 run([survivor_answers_once_one_replica_is_back, ban_of_a_talking_user_has_the_policy_server_s_signature,
      kick_unlocks_no_account_with_a_lost_name, waiting_pages_hold_up_no_sync, new_resident_denies_none_of_its_acknowledged_events,
-     deletion_destroys_no_undelivered_ban, damaged_key_does_not_destroy_its_sound_copy])
+     deletion_destroys_no_undelivered_ban, damaged_key_does_not_destroy_its_sound_copy, survivor_syncs_once_one_replica_is_back])

@@ -48,13 +48,16 @@ const REPAIRS: [&str; 5] = ["", "/undelete", "/join", "/export", "/peers"];
 const AT_AN_EVENT: [&str; 8] = [
     "/history",
     "/state",
-    "/state/{event_id}",
+    STATE_AT_AN_EVENT,
     "/state_ids",
     "/state_keys",
     "/entries",
     "/events/{event_id}",
     "/seals",
 ];
+
+/// The one among them that has neither the present nor any content, so that only its denial can be old.
+const STATE_AT_AN_EVENT: &str = "/state/{event_id}";
 
 /// Answers 503 in place of the route while its room is gated, and in place of its 404 while a loss
 /// may be the cause.
@@ -81,8 +84,13 @@ pub(crate) async fn guard(
     }
     if room_id.as_ref().is_some_and(|it| server.members.in_charge(it).is_none())
         && !is_among(&REPAIRS)
+        && let Err(refusal) = require_in_sync(&server, request.method())
     {
-        require_in_sync(&server, request.method())?;
+        if !is_among(&[STATE_AT_AN_EVENT]) {
+            return Err(refusal);
+        }
+        let response = next.run(request).await;
+        return if response.status().is_success() { Ok(response) } else { Err(refusal) };
     }
     let gated = || gated_room(&server, room_id.as_ref()?);
     if let Some(room) = gated().filter(|_| !is_among(&REPAIRS) && !is_among(&AT_AN_EVENT)) {

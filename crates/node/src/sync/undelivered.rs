@@ -1,12 +1,13 @@
 //! Finding out which of this server's events no other resident has yet.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::ClientError;
-use roomstate_room::StateId;
+use roomstate_protocol::parents::Position;
+use roomstate_room::{Membership, StateId};
 
 use super::client::Remote;
 use super::offer::beyond;
@@ -17,44 +18,84 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 /// The residents are asked for so many of the newest events. One that they have stands for its ancestors.
 const ASKED_AT_ONCE: usize = 32;
 
+/// The events that have ended the joins of each former resident's users.
+type Removals = BTreeMap<ServerName, Vec<EventId>>;
+
 impl Syncing {
     /// The accepted events of our users and of the servers that have left that none of a room's known residents has shown to have. One
-    /// is enough, since residents pass events on. Replicas do not count, and without residents none is owed.
+    /// is enough, since residents pass events on. Replicas do not count, and once no resident is left, the former ones are owed
+    /// all up to their removal.
     pub async fn undelivered(&self, room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
         let list = |room: &mut LiveRoom| {
-            let (mut names, state) = (room.known_residents()?.names.clone(), newest_state(room)?);
-            names
-                .retain(|it| room.has_joined_member(state, it) || !room.present().has_had_user(it));
-            Ok(names)
+            let (names, state) = (room.known_residents()?.names.clone(), newest_state(room)?);
+            let (names, former): (BTreeSet<_>, _) = names.into_iter().partition(|it| {
+                room.has_joined_member(state, it) || !room.present().has_had_user(it)
+            });
+            let gone = room.known_residents()?.gone.clone();
+            let removals =
+                former.iter().chain(&gone).map(|it| (it.clone(), ends_of_joins(room, it)));
+            Ok((names, Removals::from_iter(removals)))
         };
-        let names = room.run_admitted(Priority::Live, list).await?;
+        let (names, removals) = room.run_admitted(Priority::Live, list).await?;
+        if let Some(unshown) = self.unshown_by(room, names, None).await? {
+            return Ok(unshown);
+        }
+        let former = removals.keys().cloned().collect();
+        Ok(self.unshown_by(room, former, Some(removals)).await?.unwrap_or_default())
+    }
+
+    /// What these servers are owed and have not shown to have, or `None` if none of them holds the room.
+    async fn unshown_by(
+        &self,
+        room: &RoomHandle,
+        names: BTreeSet<ServerName>,
+        mut removals: Option<Removals>,
+    ) -> Result<Option<Vec<EventId>>, JobError> {
+        if names.is_empty() {
+            return Ok(None);
+        }
         let sync = self.room(room);
         let heads_of = |name| sync.shown_heads.lock().get(name).cloned();
         let mut shown = Vec::from_iter(names.iter().filter_map(heads_of).flatten());
-        let mut unshown = own_events_beyond(room, &names, &shown).await?;
+        let mut unshown = own_events_beyond(room, &names, &shown, removals.as_ref()).await?;
         if unshown.is_empty() {
-            return Ok(unshown);
+            return Ok(Some(unshown));
         }
         sync.tell_partners();
         let asked = &Vec::from_iter(unshown.iter().take(ASKED_AT_ONCE).copied());
         let mut answers = FuturesUnordered::new();
         for name in &names {
             let remote = Remote { syncing: self, room, name };
-            answers.push(async move { remote.packed(asked, TIMERS.sync.sync_request).await });
+            answers
+                .push(async move { (name, remote.packed(asked, TIMERS.sync.sync_request).await) });
         }
         let mut holders = names.len();
-        while let Some(answer) = answers.next().await {
+        while let Some((name, answer)) = answers.next().await {
             match answer {
                 Ok(events) => shown.extend(events.iter().map(Pdu::id)),
-                Err(error) => holders -= usize::from(has_deleted_room(&error)),
+                Err(error) if has_deleted_room(&error) => {
+                    holders -= 1;
+                    removals.as_mut().and_then(|it| it.remove(name));
+                }
+                Err(_) => {}
             }
-            unshown = own_events_beyond(room, &names, &shown).await?;
+            unshown = own_events_beyond(room, &names, &shown, removals.as_ref()).await?;
             if unshown.is_empty() {
                 break;
             }
         }
-        Ok(if holders == 0 { Vec::new() } else { unshown })
+        Ok((holders > 0).then_some(unshown))
     }
+}
+
+fn ends_of_joins(room: &mut LiveRoom, server: &str) -> Vec<EventId> {
+    let all = Position::FIRST.until(room.end());
+    let mut events = room.memberships_among(server, all);
+    let is_join = |it| room.membership_at(it) == Some(Membership::Join);
+    events.retain(|&it| {
+        room.verdict_at(it).is_ok() && !is_join(it) && room.replaced_at(it).is_some_and(is_join)
+    });
+    events.into_iter().map(|it| room.id_at(it)).collect()
 }
 
 fn has_deleted_room(error: &ClientError) -> bool {
@@ -62,11 +103,14 @@ fn has_deleted_room(error: &ClientError) -> bool {
 }
 
 /// Those events, the newest first, to which neither the `shown` ones lead nor any that the `residents` have made.
+/// With `removals`, only those that lead to one of them.
 async fn own_events_beyond(
     room: &RoomHandle,
     residents: &BTreeSet<ServerName>,
     shown: &[EventId],
+    removals: Option<&Removals>,
 ) -> Result<Vec<EventId>, JobError> {
+    let ends = removals.map(|it| Vec::from_iter(it.values().flatten().copied()));
     let residents = HashSet::<_>::from_iter(residents.iter().map(ServerName::to_string));
     let mut shown = shown.to_vec();
     let list = move |room: &mut LiveRoom| {
@@ -82,7 +126,12 @@ async fn own_events_beyond(
         };
         shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
         // A server that has left may have deleted the room, because we have its events.
-        Ok(made_by(&shown, &|it| room.context.settings.name == *it || !joined.contains(it)))
+        let mut owed =
+            made_by(&shown, &|it| room.context.settings.name == *it || !joined.contains(it));
+        let later = ends.iter().flat_map(|ends| beyond(room, room.end(), ends));
+        let later = HashSet::<_>::from_iter(later.map(|it| room.id_at(it)));
+        owed.retain(|it| !later.contains(it));
+        Ok(owed)
     };
     room.run_admitted(Priority::Live, list).await
 }
