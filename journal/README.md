@@ -198,6 +198,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A flipped bit took a ban out of an export](bugs/a-flipped-bit-took-a-ban-out-of-an-export.md).
 - [A forged demotion had a true redaction ignored for good](bugs/a-forged-state-voided-a-true-redaction.md).
 - [A new account inherited the rooms of a lost one](bugs/a-new-account-inherited-a-lost-one-s-rooms.md).
+- [A kick unlocked the stranger who had registered a lost name](bugs/a-kick-unlocked-a-lost-name.md).
 - [Beside an assumption, one parked event kept a replica from becoming ready after a restart](bugs/a-parked-event-kept-a-replica-unready.md).
 - [A redacted topic lived on in an open invite](bugs/a-redacted-topic-lived-on-in-an-invite.md).
 - [A joined user's join got 503 for good once the other servers had vanished](bugs/a-repeated-join-waited-for-vanished-servers.md).
@@ -211,6 +212,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A room that was deleted before the upgrade came back with a snapshot from before the deletion](bugs/an-upgraded-snapshot-undid-a-deletion.md).
 - [Two unforced deletions in turn destroyed acknowledged events](bugs/deletions-in-turn-destroyed-events.md).
 - [A few filtered pages stopped a room for everybody](bugs/filtered-pages-stopped-a-room.md).
+- [Pages of a room whose residents hung held up the user's sync for all rooms](bugs/waiting-pages-held-up-a-sync.md).
 - [After a crash during a join, the user's leave got 200 and the user stayed](bugs/a-leave-after-an-interrupted-join-was-not-made.md).
 - [A member's client stayed in a room for good, if its ban had crossed its new join](bugs/a-removed-member-asked-under-heads-that-it-could-not-read.md).
 - [The cross-check counted a server with an old ban as agreeing, once that had restarted](bugs/a-restarted-server-agreed-although-it-held-a-ban.md).
@@ -601,6 +603,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An event that Synapse dropped after its 200 was never sent again](bugs/an-event-that-synapse-dropped-was-never-sent-again.md).
 - [A user could make events that split the room for good](bugs/a-user-could-make-events-that-split-the-room.md).
 - [An event that was overtaken twice went out without the policy server's signature](bugs/an-overtaken-event-went-out-unsigned.md).
+- [The ban of a local user who kept talking went out without the policy server's signature](bugs/a-talking-user-s-ban-went-out-unsigned.md).
 - [A user who joined just as its server's last user went was told that the server had left](bugs/a-user-who-joined-as-the-last-left-was-refused.md).
 - [A member could not become a resident once its first residents or its first user had gone](bugs/an-old-member-could-not-become-a-resident.md).
 - [`auto_join` left a member as it was, and stopped following upgrades](bugs/auto-join-lost-its-way.md).
@@ -921,5 +924,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A membership with `via` got round the policy server](bugs/via-got-round-the-policy-server.md).
 - [Clients that waited in `/sync` kept all others from sending](bugs/waiting-syncs-took-every-connection.md).
 - [A member whose newest head had vanished could never become a resident, and a suspended one lost its outbox](bugs/vanished-heads-kept-a-member-from-becoming-a-resident.md).
+- [A member that became a resident answered from before its own acknowledged write](bugs/a-new-resident-lacked-its-own-acknowledged-event.md).
 - [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).
 - [After many knocks, witnesses disagreed about a kicked user's messages, and a member's gap stayed open](bugs/witnesses-disagreed-about-a-long-line-of-knocks.md).

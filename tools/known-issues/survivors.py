@@ -57,6 +57,7 @@ def survivor_answers_once_one_replica_is_back():
                                  f"/sync {ada.ask('GET', 'sync').status}, and a backup {survivor.call(f'{API}/backup').status}")
 
 
+@must_hold
 def ban_of_a_talking_user_has_the_policy_server_s_signature():
     """A local user goes on talking while the policy server, which signs everything, signs that user's ban. The ban must be sent
     with that signature. In the control the user is quiet."""
@@ -80,6 +81,7 @@ def ban_of_a_talking_user_has_the_policy_server_s_signature():
     require(policy.name in ban["signatures"], "the ban got 200, and went out without the policy server's signature")
 
 
+@must_hold
 def kick_unlocks_no_account_with_a_lost_name():
     """After a restore, a stranger registers a lost name, joins that user's private room as a member, and is locked out. The
     room's owner kicks the name. The stranger must still not read the room. In the control nobody kicks."""
@@ -112,6 +114,7 @@ def kick_unlocks_no_account_with_a_lost_name():
     require(b"secret" not in read(), f"after the kick the stranger reads {[it for it in ('the secret', 'another secret') if it.encode() in read()]}")
 
 
+@must_hold
 def waiting_pages_hold_up_no_sync():
     """The residents of one of a user's rooms hang. The user's client asks for 16 pages of that room.
     The user's sync must still bring the news of a healthy room. In the control the residents answer."""
@@ -134,6 +137,7 @@ def waiting_pages_hold_up_no_sync():
     require(b"news" in reply.body, f"a sync gets {reply} in 12 s")
 
 
+@must_hold
 def new_resident_denies_none_of_its_acknowledged_events():
     """A member acknowledges a topic. Its witness and its feeder go down, and it is asked to become a resident through a server
     that lags. It must give that topic, or refuse. In the control that server does not lag."""

@@ -50,6 +50,9 @@ pub(crate) struct Probation {
     pub registered_ts: i64,
     /// The rooms that did not know the name before.
     pub cleared: BTreeSet<RoomId>,
+    /// Whether one did. That room may not be able to show it again.
+    #[serde(default)]
+    pub is_locked: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

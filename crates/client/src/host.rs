@@ -27,8 +27,8 @@ pub trait Host: Send + Sync + 'static {
     /// Leaves a room, or declines an invite.
     fn leave(&self, room_id: RoomId, draft: Draft, is_decline: bool) -> Outcome<()>;
 
-    /// Whether a room has a membership that a user has sent before some time.
-    fn has_acted_before(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<bool>;
+    /// Whether a room has a membership that a user has sent before some time, if it can tell.
+    fn has_acted_before(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<Option<bool>>;
 
     /// Some of a room's other servers, as far as this one knows them.
     fn other_servers(&self, room_id: RoomId) -> Outcome<Vec<ServerName>>;

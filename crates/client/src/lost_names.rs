@@ -13,7 +13,8 @@ use crate::api::Api;
 
 /// That of an account which is made now with the common token, if any loss has ever been accepted.
 pub(crate) fn probation_of_new_account(api: &Api) -> Option<Probation> {
-    let probation = Probation { registered_ts: now_ms(), cleared: BTreeSet::new() };
+    let probation =
+        Probation { registered_ts: now_ms(), cleared: BTreeSet::new(), is_locked: false };
     crate::registration_tokens::are_any_retired(&api.retired_tokens).then_some(probation)
 }
 
@@ -36,16 +37,27 @@ pub(crate) async fn require_own_name_in(
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<(), MatrixError> {
     let probation = api.accounts.table.read(|it| it.get(user)?.probation.clone());
-    let Some(Probation { registered_ts, cleared }) = probation else { return Ok(()) };
+    let Some(Probation { registered_ts, cleared, is_locked }) = probation else { return Ok(()) };
+    refuse_if(is_locked)?;
     for room_id in rooms().into_iter().filter(|it| !cleared.contains(it)) {
-        if api.host.has_acted_before(room_id.clone(), user.into(), registered_ts).await? {
-            return Err(MatrixError::forbidden(
-                "this name belonged to an account that the server has lost. If that was yours, \
-                 have the operator add it to `client.returned_names`, and register again",
-            ));
-        }
-        let clear = |it: &mut Probation| it.cleared.insert(room_id);
-        api.accounts.edit(user, move |account| _ = account.probation.as_mut().map(clear)).await?;
+        let search = api.host.has_acted_before(room_id.clone(), user.into(), registered_ts);
+        let Some(is_older) = search.await? else { continue };
+        let note = move |it: &mut Probation| match is_older {
+            true => it.is_locked = true,
+            false => _ = it.cleared.insert(room_id),
+        };
+        api.accounts.edit(user, move |account| _ = account.probation.as_mut().map(note)).await?;
+        refuse_if(is_older)?;
     }
     Ok(())
+}
+
+fn refuse_if(is_locked: bool) -> Result<(), MatrixError> {
+    match is_locked {
+        true => Err(MatrixError::forbidden(
+            "this name belonged to an account that the server has lost. If that was yours, \
+             have the operator add it to `client.returned_names`, and register again",
+        )),
+        false => Ok(()),
+    }
 }

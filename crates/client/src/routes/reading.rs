@@ -79,7 +79,7 @@ pub(super) async fn messages(
     // A client that hangs up has paid for the events that it asked for.
     share.map_or(Ok(()), |it| it.take(&session.user, limit))?;
     // One user's pages must not fill the room's queue.
-    let turn = call.api.users.turn_of(&session.user).await?;
+    let turn = call.api.users.page_turn_of(&session.user, request.room_id.as_str().into()).await?;
     let reading = roomstate_node::errors::detached(async move {
         let page = reader.page(tokens, direction, limit, filter).await?;
         drop(turn);

@@ -3,6 +3,7 @@
 mod before_removal;
 mod create;
 mod dummy;
+mod holds;
 mod overtaken;
 mod plan_erasure;
 mod plans;
@@ -38,6 +39,7 @@ pub struct Author {
     key: Arc<SigningKey>,
     refusals: Arc<Refusals>,
     turns: Arc<Turns>,
+    holds: Arc<holds::Holds>,
     has_new_plan: Arc<tokio::sync::Notify>,
     /// Held while a room is created, so that two requests of one transaction make one room.
     creating: Arc<tokio::sync::Mutex<()>>,
@@ -139,6 +141,7 @@ impl Author {
             key: key.into(),
             refusals: Arc::default(),
             turns: Arc::default(),
+            holds: Arc::default(),
             has_new_plan: Arc::default(),
             creating: Arc::default(),
         }

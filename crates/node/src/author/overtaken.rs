@@ -32,15 +32,20 @@ pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, Job
         || fork_resets(room, planned, last_parent)?)
 }
 
+/// Whether `planned` is of a kind that can forbid a user's messages.
+pub(super) fn may_silence(planned: &Pdu, user: &str) -> bool {
+    planned.event_type() == "m.room.power_levels"
+        || planned.state_key() == Some(user)
+            && matches!(membership_of(planned).as_deref(), Some("ban" | "leave"))
+}
+
 /// Whether this server has made a message since, which would then seem to evade `planned`.
 pub(super) fn would_hide(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
-    let is_removal = matches!(membership_of(planned).as_deref(), Some("ban" | "leave"));
     let is_at_stake = |&it: &Position| {
         let sender = room.sender_at(it);
         room.key_at(it).is_none()
             && is_user_of(&room.context.settings.name, sender)
-            && (planned.event_type() == "m.room.power_levels"
-                || is_removal && planned.state_key() == Some(sender))
+            && may_silence(planned, sender)
     };
     let at_stake = accepted_after(room, last_parent_of(room, planned)).filter(is_at_stake);
     for later in Vec::from_iter(at_stake.take(MAX_CHECKED)) {

@@ -269,6 +269,7 @@ impl Planner {
         draft: Draft,
     ) -> Result<Pdu, JobError> {
         let (event, is_new) = self.plan_in(room, priority, draft.clone()).await?;
+        Box::pin(self.author.holds.outwait(&event)).await;
         let (planner, planned) = (self.clone(), event.clone());
         let save = move |room: &mut LiveRoom| planner.admit_planned(room, (planned, is_new));
         match room.run_admitted(priority, save).await {

@@ -38,6 +38,7 @@ impl Author {
         let key = self.key.clone();
         let mut signer =
             Signer { key, need, signings_left: MAX_SIGNINGS, returned: None, wanted: None };
+        let mut hold = None;
         loop {
             let (job, is_admitted) = (job.clone(), is_admitted || signer.returned.is_some());
             let job = move |room: &mut LiveRoom| {
@@ -53,8 +54,13 @@ impl Author {
                 Ok(saved) => return Ok(saved),
                 Err(unsigned) => unsigned,
             };
+            hold = hold.or_else(|| self.holds.begin(&event));
             let signing = self.rooms.context().policy_requests.sign(&server, event, need);
-            signer.returned = Some(Box::pin(signing).await?);
+            let signed = Box::pin(signing).await?;
+            if need == Need::Required {
+                Box::pin(self.holds.outwait(&signed)).await;
+            }
+            signer.returned = Some(signed);
             signer.signings_left -= 1;
         }
     }

@@ -37,6 +37,8 @@ struct Survey {
     refused: Vec<EventId>,
     /// Whether no feed can move the member's heads, which may have vanished with their holders.
     is_stranded: bool,
+    /// Whether the room has taken all of our events that have left the outbox.
+    has_own_copies: bool,
 }
 
 /// Whether a room may take over, by what it has of the member's events.
@@ -84,7 +86,7 @@ impl Member {
             survey = self.read_on(survey).await?.0;
         }
         let _no_more_events = self.authoring.lock().await;
-        self.services.hand_own_events_to(room).await?;
+        survey.has_own_copies = self.services.hand_own_events_to(room).await?;
         let (mut survey, view) = self.read_on(survey).await?;
         let seen = (view.progress.head_ids(), view.progress.timeline);
         if survey.until < seen.1.next {
@@ -130,7 +132,7 @@ impl Progress {
     fn readiness(
         &self,
         unmerged: &[EventId],
-        is_stranded: bool,
+        may_leave_heads: bool,
         has: impl Fn(&EventId) -> bool,
     ) -> Readiness {
         let has_all = |ids: &[EventId]| ids.iter().all(&has);
@@ -139,7 +141,7 @@ impl Progress {
         let has_removal = self.last_readable.as_ref().is_none_or(|(last, _)| has_all(last));
         match &self.ending {
             None if has_heads && has_all(unmerged) => Readiness::Continues,
-            None if is_stranded && has_bans && self.unmerged_bans.values().all(&has) => {
+            None if may_leave_heads && has_bans && self.unmerged_bans.values().all(&has) => {
                 Readiness::BeginsAnew
             }
             Some(Ending::Removed(_) | Ending::Lost) if has_heads => Readiness::Continues,
@@ -156,13 +158,16 @@ impl Progress {
 fn take_over(
     room: &mut LiveRoom,
     View { progress, outbox, .. }: View,
-    Survey { until, blanks, lacked, refused, is_stranded }: &mut Survey,
+    Survey { until, blanks, lacked, refused, is_stranded, has_own_copies }: &mut Survey,
 ) -> Result<Option<Handover>, JobError> {
     lacked.retain(|(id, _)| room.position(id).is_none());
     // A room that got one of these only after the handover would show it a second time.
     let unmerged = lacked.iter().filter(|it| it.1.is_some_and(|at| at + HANDED_OVER >= *until));
     let unmerged = Vec::from_iter(unmerged.map(|it| it.0));
-    let readiness = progress.readiness(&unmerged, *is_stranded, |id| room.position(id).is_some());
+    let has = |id: &EventId| room.position(id).is_some();
+    // The member's heads can be given up, but nothing that it has acknowledged.
+    let may_leave_heads = *is_stranded && *has_own_copies && outgoing::fits_on(&outbox, has);
+    let readiness = progress.readiness(&unmerged, may_leave_heads, has);
     member_erasures::hand_to(room)?;
     if readiness == Readiness::Lacking {
         return Ok(None);

@@ -1,6 +1,6 @@
 //! The events of our own that are in the outbox.
 
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName};
 
 /// One of our events that lies under no statement of the witnesses yet.
 #[derive(Clone)]
@@ -50,6 +50,13 @@ pub(super) fn acknowledged(outbox: &[Outgoing]) -> usize {
 /// acknowledged, or a later one cites them.
 pub(super) fn committed(outbox: &[Outgoing]) -> usize {
     acknowledged(outbox).max(outbox.len().saturating_sub(1))
+}
+
+/// Whether a room has, or can take, every event that may have been acknowledged.
+pub(super) fn fits_on(outbox: &[Outgoing], has: impl Fn(&EventId) -> bool) -> bool {
+    let events = &outbox[..acknowledged(outbox)];
+    let is_at_hand = |id: &EventId| has(id) || events.iter().any(|it| it.pdu.id() == *id);
+    events.iter().all(|it| has(&it.pdu.id()) || it.pdu.prev_events().iter().all(is_at_hand))
 }
 
 #[cfg(test)]

@@ -168,7 +168,7 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
-    fn has_acted_before(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<bool> {
+    fn has_acted_before(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<Option<bool>> {
         self.with_server(async move |server| {
             let Some(member) = server.members.in_charge(&room_id) else {
                 let search = move |room: &mut roomstate_node::LiveRoom| {
@@ -184,16 +184,16 @@ impl roomstate_client::Host for UserHost {
                 let Some(room) = server.rooms.get(&room_id) else {
                     return Err(errors::unavailable("one of your rooms cannot be read"));
                 };
-                return Ok(room.run(Priority::Live, search).await?);
+                return Ok(Some(room.run(Priority::Live, search).await?));
             };
             // A membership that has ended can prove nothing any more, and must not lock an account for good.
             if member.ending().is_some() {
-                return Ok(false);
+                return Ok(None);
             }
             let mut entry = member.entry(MEMBER, &user).await?;
             while let Some(event) = entry {
                 if event.sender() == user && event.origin_server_ts() < ts {
-                    return Ok(true);
+                    return Ok(Some(true));
                 }
                 let cited = event.auth_events().iter().map(|id| member.event(*id));
                 let mut cited = futures::future::try_join_all(Vec::from_iter(cited))
@@ -202,7 +202,7 @@ impl roomstate_client::Host for UserHost {
                     .map(|it| it.pdu);
                 entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(&user));
             }
-            Ok(false)
+            Ok(Some(false))
         })
     }
 

@@ -30,10 +30,13 @@ pub struct Users {
     rooms: Rooms,
     host: Arc<dyn Host>,
     sources: Sources,
-    turns: Arc<Mutex<HashMap<String, Weak<Semaphore>>>>,
+    turns: Arc<Mutex<HashMap<Queue, Weak<Semaphore>>>>,
     following: Arc<OnceCell<Following>>,
     spans: Arc<span::Cache>,
 }
+
+/// Requests that take turns: a user's pages of one room, or its other large answers.
+type Queue = (String, Option<RoomId>);
 
 impl Users {
     /// It reads nothing yet.
@@ -95,14 +98,28 @@ impl Users {
 
     /// Waits until a user may have one more large answer made.
     pub async fn turn_of(&self, user: &str) -> Result<OwnedSemaphorePermit, JobError> {
+        self.turn_in((user.into(), None)).await
+    }
+
+    /// Waits until a user may have one more page of a room read. A page can wait for other servers,
+    /// so it shares its turns with nothing outside its room.
+    pub async fn page_turn_of(
+        &self,
+        user: &str,
+        room_id: RoomId,
+    ) -> Result<OwnedSemaphorePermit, JobError> {
+        self.turn_in((user.into(), Some(room_id))).await
+    }
+
+    async fn turn_in(&self, queue: Queue) -> Result<OwnedSemaphorePermit, JobError> {
         let turns = {
             let mut all = self.turns.lock();
             if all.len() == all.capacity() {
                 all.retain(|_, it| it.strong_count() > 0);
             }
-            let turns = all.get(user).and_then(Weak::upgrade);
+            let turns = all.get(&queue).and_then(Weak::upgrade);
             let turns = turns.unwrap_or_else(|| Semaphore::new(ANSWERS_AT_ONCE).into());
-            all.insert(user.into(), Arc::downgrade(&turns));
+            all.insert(queue, Arc::downgrade(&turns));
             turns
         };
         turns.acquire_owned().await.map_err(JobError::unavailable)
