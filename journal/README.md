@@ -181,6 +181,7 @@ These are in the order in which they happened.
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are still open are among
 [the page of limits](../docs/limits.md).
 
+- [A member's own message undid its own ban](bugs/a-member-s-own-message-undid-its-ban.md).
 - [The inspector did not notice a database's wrong state](bugs/the-inspector-did-not-look-at-the-stored-state.md).
 - [A kicked witness stopped every join of its room](bugs/a-kicked-witness-stopped-every-join-of-its-room.md).
 - [Any member made a room unjoinable under `unverifiable: refuse`](bugs/any-member-made-a-room-unjoinable-for-the-module.md).

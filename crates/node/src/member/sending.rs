@@ -240,7 +240,14 @@ impl Member {
         let mut parents = Vec::from_iter(own_last.map(Pdu::id).or(unmerged_join));
         if progress.certificate.is_some() || own_last.is_none() {
             let mut heads = self.heads_to_cite(&view, &entries).await?;
-            heads.retain(|id| !parents.contains(id));
+            // Merging a head with our own descendants of it could reset what those have done.
+            let mut covered = parents.clone();
+            for own in view.outbox.iter().rev() {
+                if covered.contains(&own.pdu.id()) {
+                    covered.extend(own.pdu.prev_events());
+                }
+            }
+            heads.retain(|id| !covered.contains(id));
             parents.extend(heads);
         }
         let depth = own_last.map(Pdu::depth).max(Some(progress.depth));
