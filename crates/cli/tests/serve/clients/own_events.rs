@@ -116,11 +116,28 @@ fn a_user_is_not_refused_while_the_heads_are_on_a_branch_from_before_its_join() 
     let far = harbor.say(&harbor.residents[4], "bot", "far");
     member.start();
     eventually(|| heads(&member) == json!([far]));
-    bob.try_say(&harbor.room, "hello").assert_error(503, "M_UNKNOWN");
-    bob.post(&in_room(&harbor.room, "leave"), json!({})).assert_error(503, "M_UNKNOWN");
+    // The member offers the join again on this side. Once that is saved, a write can be made.
+    let is_made = |reply: &Reply| {
+        if reply.status != 200 {
+            reply.assert_error(503, "M_UNKNOWN");
+        }
+        reply.status == 200
+    };
+    let (witness, said) = (&harbor.residents[3], bob.try_say(&harbor.room, "hello"));
+    if is_made(&said) {
+        let path = format!("state/{}?inline=false", escape(&text(&said.json["event_id"])));
+        assert_eq!(harbor.get(witness, &path)["status"], "accepted");
+    }
+    if is_made(&bob.post(&in_room(&harbor.room, "leave"), json!({}))) {
+        let path = format!("entry?type=m.room.member&state_key={}", escape(&bob.user));
+        assert_eq!(harbor.get(witness, &path)["event"]["content"]["membership"], "leave");
+        ok(definite(|| bob.try_join(&harbor.room)));
+    }
 
     harbor.network.split([]);
     ok(definite(|| bob.try_say(&harbor.room, "hello")));
+    // A kick beside a new join would lose to it.
+    harbor.until_all_agree(&[&member]);
     harbor.change(&harbor.residents[0], "alice", &bob.user, "leave");
     harbor.until_all_agree(&[&member]);
     definite(|| bob.try_say(&harbor.room, "again")).assert_error(403, "M_FORBIDDEN");
