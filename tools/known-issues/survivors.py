@@ -19,7 +19,16 @@ from lib.federation import (
 from lib.hostile import Hostile, new_key, public, redacted, signature
 from lib.members import Links
 from lib.operating import Operated
-from lib.scenarios import CONTROL, FOLDER, Background, must_hold, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    FOLDER,
+    Background,
+    must_hold,
+    require,
+    run,
+    set_up,
+    within,
+)
 
 SILENCE_S = 5
 SHORT_SILENCE = f"--set=limits.replica_silence_ms={SILENCE_S}000"

@@ -128,7 +128,8 @@ fn a_user_is_not_refused_while_the_heads_are_on_a_branch_from_before_its_join() 
         let path = format!("state/{}?inline=false", escape(&text(&said.json["event_id"])));
         assert_eq!(harbor.get(witness, &path)["status"], "accepted");
     }
-    if is_made(&bob.post(&in_room(&harbor.room, "leave"), json!({}))) {
+    let has_left = is_made(&bob.post(&in_room(&harbor.room, "leave"), json!({})));
+    if has_left {
         let path = format!("entry?type=m.room.member&state_key={}", escape(&bob.user));
         assert_eq!(harbor.get(witness, &path)["event"]["content"]["membership"], "leave");
         ok(definite(|| bob.try_join(&harbor.room)));
@@ -136,8 +137,10 @@ fn a_user_is_not_refused_while_the_heads_are_on_a_branch_from_before_its_join() 
 
     harbor.network.split([]);
     ok(definite(|| bob.try_say(&harbor.room, "hello")));
-    // A kick beside a new join would lose to it.
-    harbor.until_all_agree(&[&member]);
+    if has_left {
+        // A kick beside the new join would lose to it.
+        harbor.until_all_agree(&[&member]);
+    }
     harbor.change(&harbor.residents[0], "alice", &bob.user, "leave");
     harbor.until_all_agree(&[&member]);
     definite(|| bob.try_say(&harbor.room, "again")).assert_error(403, "M_FORBIDDEN");
