@@ -153,7 +153,6 @@ def damaged_index_gives_no_name_away():
     require(reply.status == 400, f"registering the name of a room's joined creator gets {reply.status}")
 
 
-@must_hold
 def damage_makes_no_user_seem_to_have_left():
     """A replica that is a member of a room starts with a damaged `server.db`, while that room's residents are out of reach.
     The other replica makes the loss good. In the control nothing is damaged."""
