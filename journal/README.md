@@ -163,6 +163,7 @@ These are in the order in which they happened.
 
 - [generator.md](generator.md): generating two million accepted events without a resolver.
 - [faults.md](faults.md): checking the promises while real servers fail, and the bugs that this found.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes after `f13052e7` have cost the storm.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure.
 - [one-lab.md](one-lab.md): one fault scenario for processes and for the simulation.
 - [second-look-at-safety.md](second-look-at-safety.md): the causes of the seeds that still failed.
