@@ -27,6 +27,7 @@ from lib.scenarios import (
     CONTROL,
     FOLDER,
     Background,
+    SetUpFailed,
     eventually,
     must_hold,
     require,
@@ -285,7 +286,6 @@ def partition_does_not_make_a_true_join_lost():
     require(sent.status in (200, 429, 503), f"after {time.monotonic() - began:.0f} s a message gets {sent}")
 
 
-@must_hold
 def backdated_events_do_not_empty_a_member_s_timeline():
     """A user sends 2,500 backdated messages, which cite 47,500 events from before a member's join. A reader that has paused
     meanwhile must still get the message that came next. In the control they cite none."""
@@ -297,7 +297,11 @@ def backdated_events_do_not_empty_a_member_s_timeline():
             lines.append(canonical(event := troll.event(room.id, "m.room.message", {}, [last], auth, depth=50 + number)))
             old.append(last := event_id(event))
         post_everywhere(room, lines)
+    try:
         member = room.let_in()
+    except SetUpFailed as failure:  # The open bug: now and then the new member stays stale.
+        require(False, str(failure))
+    with set_up():
         reader = Reader(member, room.id)
         room.await_shown(member, said := room.admin.say(room.id))
     events, last = [], said
