@@ -10,4 +10,4 @@
 
 **Test.** The scenario `deletion-drops-no-acknowledged-leave`, and `deleting::a_deletion_counts_the_events_that_it_would_destroy_and_can_be_forced`.
 
-**Cost.** Deleting a room whose other servers are gone may take `--force`. The number is an upper bound. An event that is sent while the deletion is being carried out is not protected.
+**Cost.** Deleting a room whose other servers are gone may take `--force`. The number is an upper bound. A send that races it was [counted only later](a-deletion-did-not-count-a-racing-send.md).

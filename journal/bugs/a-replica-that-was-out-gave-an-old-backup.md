@@ -10,4 +10,4 @@
 
 **Test.** The scenario `backup-of-a-replica-that-is-out-is-refused`.
 
-**Cost.** With three replicas a backup loads each room twice. An export may still lack what the others have acknowledged in the last 30 seconds of a cut.
+**Cost.** With three replicas a backup loads each room twice. Exports [got such a hand-over later](an-export-lacked-events-early-in-a-cut.md).

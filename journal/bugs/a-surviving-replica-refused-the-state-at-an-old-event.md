@@ -12,4 +12,4 @@
 
 **Test.** The scenario `survivor-answers-once-one-replica-is-back`.
 
-**Cost.** None. The other reads, `/sync` and backups still wait for the last replica or `accept-loss`: `survivor-syncs-once-one-replica-is-back` is expected to fail.
+**Cost.** None. The other reads were [opened later](a-surviving-replica-waited-for-both-others.md).

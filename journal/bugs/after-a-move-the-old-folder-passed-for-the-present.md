@@ -10,4 +10,4 @@
 
 **Test.** The scenarios `folder-from-before-a-move-is-old` and `banned-server-ends-no-loss-after-a-move`.
 
-**Cost.** Going back after a move takes `accept-loss`. Both folders must have their notes in one place, which `DATA.notes` is not. A folder that is copied as files leaves the original current.
+**Cost.** Going back after a move takes `accept-loss`. Both folders must have their notes in one place, which `DATA.notes` is not. A folder that is copied as files [was another bug](the-original-of-a-copied-folder-passed-for-current.md).

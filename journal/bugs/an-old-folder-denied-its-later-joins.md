@@ -16,4 +16,4 @@ A loss that replaces an earlier one keeps what that had recorded. A backup gets 
 
 **Cost.** A stored loss has two new fields, which earlier versions ignore, and `age_notes` has a file `replicas`. If all replicas lose their disks together, unknown rooms get 503 until `roomstate accept-loss`.
 A replica that was removed, and comes back with its old disk just when the folder and its note are both lost, looks like one that never left. That is more lost disks than `copies`, and no fix is possible: the replica holds just what it would after an ordinary loss, which must need no operator.
-`replica-that-comes-back-with-a-loss-hides-no-room`, in `tools/known-issues`, is expected to fail.
+The local API [now says that it cannot tell](a-lost-machine-denied-a-room-that-no-replica-knew.md).

@@ -708,6 +708,7 @@ def invite_ends_on_a_member_that_has_left():
     require(within(90, lambda: guest.sync(1000) and guest.places[room.id] != "invite"), "after 90 s the client still has the invite")
 
 
+@must_hold
 def export_of_a_replica_that_was_just_cut_off_is_whole():
     """C is cut off, but not yet for so long that it may be out. The others acknowledge a message. C's export must have it, or be
     refused. In the control it is not cut off."""

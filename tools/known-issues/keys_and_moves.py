@@ -330,6 +330,7 @@ def retired_key_of_a_pinned_document_signs_no_request():
     require(b"a secret" not in origin.read(server, room, [event]), "a key that the file itself calls retired reads the room")
 
 
+@must_hold
 def move_forgets_no_retirement():
     """A replaces its key, and goes down. B has heard of the change, and is moved. It must still drop a new message that is pushed
     under A's old key. In the control B is only restarted."""
@@ -477,6 +478,7 @@ def new_machine_awaits_a_resident_that_is_newer_than_its_backup():
     require(not any(wrong.values()), ", and ".join(what for what in wrong if wrong[what]))
 
 
+@must_hold
 def folder_from_before_a_copy_is_old():
     """The data folder is copied to a new disk, where a ban is acknowledged. The server is then started on the original again.
     It must not deny that ban. In the control the original is put at the new path."""

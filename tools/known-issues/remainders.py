@@ -142,7 +142,7 @@ def one_refusal_does_not_put_a_mirror_in_doubt():
     throughout(45, lambda: require(mirror.ok("the state", in_room(files.id, "state?inline=false")).json["caught_up"], "it says caught_up: false"))
 
 
-@stated_limit
+@must_hold
 def replica_that_comes_back_with_a_loss_hides_no_room():
     """A server drops its replica and makes a room. Its folder and the note of its age are both lost, and its next start names that
     replica again. It must not answer 404 for the room before the loss is accepted. In the control the note is kept."""

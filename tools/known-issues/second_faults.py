@@ -1,14 +1,12 @@
 """Lost disks, restores, deletions and parked events, where one fix meets another fault."""
 import json
-import os
 import shutil
-from pathlib import Path
 
 from lib.clients import Person
 from lib.federation import API, require_alike, start_all
 from lib.hand_made import HandMade
 from lib.hostile import Hostile, canonical, event_id, new_key, now_ms, public, signature
-from lib.operating import Operated, replicas
+from lib.operating import Operated, Upgraded, replicas
 from lib.replicas import Gaps
 from lib.scenarios import (
     CONTROL,
@@ -127,15 +125,6 @@ def refused_event_raises_no_alert():
     if not CONTROL:
         push_under_retired_key(server, room)
     eventually(10, lambda: require(not server.metric("roomstate_parked_events"), "the status lists nothing, but `roomstate_parked_events` is not 0"))
-
-
-class Upgraded(Operated):
-    """Until its upgrade it runs the program of f13052e7, which is in $ROOMSTATE_BASE_BIN."""
-
-    is_upgraded = False
-
-    def program(self):
-        return super().program() if self.is_upgraded else Path(os.environ["ROOMSTATE_BASE_BIN"]) / "roomstate"
 
 
 @must_hold

@@ -49,6 +49,7 @@ def outlive_two_replicas():
     return survivor, ada, room, said
 
 
+@must_hold
 def survivor_syncs_once_one_replica_is_back():
     """Two of three replicas were down, and one is back. The one that ran throughout must answer a sync. In the control both are back."""
     _, ada, room, _ = outlive_two_replicas()
@@ -200,6 +201,7 @@ def deletion_destroys_no_undelivered_ban():
         require(within(15, lambda: other.membership(room, other.user) == "ban"), "the deletion got 200, and destroyed a message and a ban")
 
 
+@must_hold
 def damaged_key_does_not_destroy_its_sound_copy():
     """On default settings the signing key's file is damaged. The notes have a sound copy, which a start must not destroy.
     In the control the server is only restarted."""

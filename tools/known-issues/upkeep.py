@@ -241,6 +241,7 @@ def second_import_keeps_the_first_one_s_keys():
         require(done.returncode == 0, f"a room's certificate does not verify: {(done.stdout + done.stderr)[:200]}")
 
 
+@must_hold
 def notary_alert_ends_when_the_notary_is_back():
     """A join fails while the room's only notary is down. The operator brings it back, as the guide says. The alert `NoNotaryInReach`
     and the red line in `status` must end. In the control the notary stays up."""
@@ -367,6 +368,7 @@ def room_works_after_deletion_and_a_new_join():
     require(reply.status == 200, f"the join succeeds, and 45 s later a send still gets {reply}")
 
 
+@must_hold
 def appointment_reaches_a_resident_that_was_down():
     """A room's only notary appoints another, while the other resident is being restarted. The two then talk for 30 seconds, and the
     first notary goes for good. A new server must be able to join. In the control that resident is up during the appointment."""

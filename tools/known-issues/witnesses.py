@@ -190,6 +190,7 @@ def dead_notary_s_domain_gives_no_say():
     require(has_come, "the send gets 200" + " with another server's event" * (event == used[0][1]) + ", and the room never has the message")
 
 
+@must_hold
 def staple_does_not_revive_a_retired_key():
     """A server has retired a stolen key, and its notary knows. The thief gets the old document from that notary, and staples it to
     a request to a server that has never met the victim. It must be refused. In the control nothing is stapled."""
@@ -387,6 +388,7 @@ def member_s_client_learns_of_a_ban_that_crossed_its_join():
     require(is_told, f"/sync keeps the banned user in the room, and its state gets {user.ask_in(room.id, 'GET', 'state')}")
 
 
+@must_hold
 def replicas_outlast_one_lost_machine_after_the_other():
     """Each of three replicas loses its data folder and the notes beside it in turn. All must still be able to send.
     In the control the signing keys lie elsewhere."""

@@ -54,6 +54,24 @@ impl Directory {
         })
     }
 
+    /// The same for our own operator and users, who may have made a room that no replica has ever known.
+    pub fn own_room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
+        let context = self.rooms.context();
+        match self.room(room_id) {
+            Err(JobError::NotFound(_))
+                if context.losses_of_server().any(|it| it.is_unnoted)
+                    && !context.room_files.is_deleted(room_id)
+                    && self.members.get(room_id).is_none() =>
+            {
+                Err(JobError::unavailable(
+                    "no replica has that room, but this server has lost its disk and its notes. If it has \
+                     made no room without them, run `roomstate accept-loss`",
+                ))
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Whether no room can be missing here that this server has had.
     pub fn knows_all_rooms(&self) -> bool {
         self.replicas.has_room_list() && self.rooms.context().loss_of_rooms().is_none()

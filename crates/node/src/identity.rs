@@ -26,6 +26,7 @@ const OUTSIDE: &[u8] = b"outside";
 
 /// How the ID of a key begins that roomstate has made.
 const MADE_HERE: &str = "ed25519:rs_";
+const DAMAGED: &str = "damaged";
 
 /// Reads a key for a server's first start, or makes one if the file is not there.
 pub fn load_or_create_unused_key(server: &ServerName, path: &Path) -> Result<SigningKey> {
@@ -140,6 +141,7 @@ pub(crate) fn open_server_key(
 ) -> Result<SigningKey> {
     let (last, is_outside) = (last_key(records)?, path != folder.signing_key());
     let was_outside = records.transact(|records| records.get(TABLE, OUTSIDE))?.is_some();
+    recall_secrets((server, path), folder, last.as_ref())?;
     // A new key would retire the true one for good.
     ensure!(
         is_outside || !was_outside || path.exists(),
@@ -190,14 +192,38 @@ fn last_key(records: &Records) -> Result<Option<PublicHalf>> {
     Ok(last.and_then(|json| serde_json::from_slice(&json).ok()))
 }
 
-/// Brings back the secrets that were lost with the data folder, if its notes have them. Whoever removes
-/// the key to get a new one leaves the file of its succession.
-pub(crate) fn recall_secrets(path: &Path, folder: &Folder) -> Result<()> {
+/// Brings back from the notes the secrets that the data folder has lost, or has only damaged or outdated.
+/// Whoever removes the key to get a new one leaves the file of its succession.
+fn recall_secrets(
+    (server, path): (&ServerName, &Path),
+    folder: &Folder,
+    last: Option<&PublicHalf>,
+) -> Result<()> {
     let secrets = secrets_and_copies(path, folder);
-    if secrets.iter().any(|(file, _)| file.try_exists().unwrap_or(true)) {
-        return Ok(());
+    let [(key, key_copy), (succession, _)] = &secrets[..] else { return Ok(()) };
+    let is_there = |file: &Path| file.try_exists().unwrap_or(true);
+    let key_in = |file: &Path| load_key(server, file).ok().map(|it| PublicHalf::of(&it));
+    // A folder from before a change of key has the key that appointed the noted one.
+    let is_outdated = last.is_some_and(|last| {
+        key_in(key).as_ref() == Some(last)
+            && key_in(key_copy).is_some_and(|it| it.key_id != last.key_id && it.key != last.key)
+            && fs::read_to_string(key_copy).is_ok_and(|it| it.contains(&last.key_id))
+    });
+    let are_lost = is_outdated || !is_there(key) && !is_there(succession);
+    for (file, copy) in &secrets {
+        let Some(noted) = key_in(copy) else { continue };
+        // Of two that differ, the one that the server has last run with is the sound one.
+        let is_damaged = noted.fault_of(server, file) == Some(DAMAGED)
+            && key_in(file).is_none_or(|it| file == key && last != Some(&it));
+        if is_damaged {
+            tracing::error!(file = %file.display(), "a damaged key was restored from the notes");
+            folder.keep_damaged(file)?;
+        }
+        if is_damaged || are_lost {
+            copy_secret(copy, file)?;
+        }
     }
-    secrets.iter().try_for_each(|(file, copy)| copy_secret(copy, file))
+    Ok(())
 }
 
 /// Copies the secrets that lie in the data folder to its notes, since they are in no backup.
@@ -239,12 +265,12 @@ impl PublicHalf {
     fn fault_of(&self, server: &ServerName, path: &Path) -> Option<&'static str> {
         let text = match fs::read_to_string(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Some("missing"),
-            Err(error) => return (error.kind() == ErrorKind::InvalidData).then_some("damaged"),
+            Err(error) => return (error.kind() == ErrorKind::InvalidData).then_some(DAMAGED),
             Ok(text) => text,
         };
         let now = SigningKey::from_file_text(server, &text).map(|key| Self::of(&key));
         let is_sound = now.is_ok_and(|it| (it.key_id == self.key_id) == (it.key == self.key));
-        (!is_sound).then_some("damaged")
+        (!is_sound).then_some(DAMAGED)
     }
 }
 

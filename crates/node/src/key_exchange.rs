@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use axum::extract::{FromRef, Path, Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::post;
@@ -14,13 +15,11 @@ use roomstate_room::Position;
 use roomstate_store::{Loss, Losses};
 
 use crate::directory::Directory;
-use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MissingKey};
+use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MAX_APPOINTMENTS, MissingKey};
 use crate::rooms::{Rooms, idle_if};
 use crate::sync::Syncing;
 use crate::{JobError, Priority, RoomHandle};
 
-/// A room has no more notary keys than this, so no honest server sends more appointments.
-const MAX_APPOINTMENTS: usize = 256;
 /// How many residents are told of a new appointment. Each tells as many more.
 const TOLD_RESIDENTS: usize = 16;
 const EVENTS_READ_AT_ONCE: usize = 1024;
@@ -97,11 +96,18 @@ pub async fn prepare_for_join(
 async fn serve_documents(
     State(exchange): State<KeyExchange>,
     Path(room_id): Path<RoomId>,
+    headers: HeaderMap,
     request: Signed,
 ) -> Result<Json<DocumentPage>, MatrixError> {
     let (room, mut query) = (exchange.directory.room(&room_id)?, request.json::<DocumentQuery>()?);
     room.require_full_access(&request.origin).await?;
     query.appointments.truncate(MAX_APPOINTMENTS);
+    // A replica asks this while it catches up, so it is a notary again before it is ready.
+    if exchange.rooms.context().is_replica(&request.origin)
+        && let Some(((_, key_id), _)) = Authorization::key_of(&headers)
+    {
+        query.appointments.extend(room.keys().reappoint(&request.origin, &key_id).await);
+    }
     exchange.offer(&room, &query.appointments).await?;
     Ok(Json(room.keys().page(&query)))
 }

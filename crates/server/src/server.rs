@@ -205,7 +205,7 @@ impl Server {
     /// A room, or 404. A server that may be back from a lost disk says 503 instead, and so does one
     /// whose join is about to fetch the room.
     pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, MatrixError> {
-        self.directory.room(room_id).map_err(|error| match self.joins.is_fetching(room_id) {
+        self.directory.own_room(room_id).map_err(|error| match self.joins.is_fetching(room_id) {
             true => join::Joins::still_fetching().into(),
             false => error.into(),
         })

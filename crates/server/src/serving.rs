@@ -20,6 +20,7 @@ use roomstate_node::rooms::{
     keep_scrubbing, keep_warming_up,
 };
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
+use roomstate_store::Loss;
 use roomstate_users::Users;
 
 use crate::api::user_host::UserHost;
@@ -141,6 +142,7 @@ pub async fn serve(
 /// Sets the server to work without any socket. [`serve`] does this by itself.
 pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Routers> {
     server.records().transact(roomstate_store::note_listening)?;
+    outdate_other_folders(server)?;
     if server.replicas().all().is_empty() {
         server.mark_rooms(false)?;
     }
@@ -158,6 +160,24 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
             .layer(axum::middleware::from_fn(allow_browsers)),
         local: http::finish(api::routes(server), server),
     })
+}
+
+/// Makes the other copies of the data folder old: at once, or when this one has caught up after its loss.
+fn outdate_other_folders(server: &Server) -> Result<()> {
+    let (folder, records) = (server.folder().clone(), server.records().clone());
+    let outdate = move |it: &mut _| roomstate_store::outdate_other_copies(&folder, it);
+    let is_current = |all: &Vec<Loss>| all.iter().all(|it| it.recovered || !it.is_of_server());
+    let mut losses = server.losses().watch();
+    if is_current(&losses.borrow()) {
+        return Ok(records.transact(outdate)?);
+    }
+    server.spawn(async move {
+        if losses.wait_for(is_current).await.is_ok() {
+            // A failure stops the server.
+            let _ = records.run(outdate).await;
+        }
+    });
+    Ok(())
 }
 
 fn open_for_users(server: &Arc<Server>) -> Result<ClientApi> {

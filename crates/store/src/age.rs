@@ -1,10 +1,14 @@
 //! Whether a data folder is the one that its server last had. Any sign of another life is a loss.
 
 use std::io;
+use std::path::Path;
+
+use roomstate_event::RoomId;
 
 use crate::commit_count::CommitCount;
+use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_forbidden};
-use crate::losses::{REPLACED, has_lost_everywhere, record_in, record_recovered_in};
+use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, format};
 
 /// More commits than a crash can have left unnoted.
@@ -91,13 +95,31 @@ fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
         if moved.is_empty() {
             continue;
         }
-        let age = CommitCount::recorded_of(&notes.join("server.db"))? + OUTDATED_BY;
-        CommitCount::open(&notes.join("server.db"))?.write(age)?;
+        let age = later_than(notes)?;
+        note(notes, age)?;
         highest = highest.max(age);
         // The imported files count from the beginning, so these would outrank our notes.
         moved.iter().try_for_each(|it| remove_if_there(it))?;
     }
     Ok(highest)
+}
+
+/// An age that the folder with these notes has not reached.
+pub(crate) fn later_than(notes: &Path) -> io::Result<u64> {
+    Ok(CommitCount::recorded_of(&notes.join("server.db"))? + OUTDATED_BY)
+}
+
+/// Writes an age into another folder's notes.
+pub(crate) fn note(notes: &Path, age: u64) -> io::Result<()> {
+    CommitCount::open(&notes.join("server.db"))?.write(age)
+}
+
+/// Whether an imported room has just the events that the lost folder had, by its notes.
+fn lacks_nothing(folder: &Folder, room_id: &RoomId) -> bool {
+    let file = folder.room_file(room_id);
+    let noted = folder.age_note(&file).and_then(|note| CommitCount::events_in(&note));
+    let imported = || Database::open(&file).and_then(|mut it| sum_of_listed(&mut it));
+    noted.is_some_and(|noted| imported().is_ok_and(|it| it == noted))
 }
 
 fn record_loss(folder: &Folder, records: &mut Database, age: Age) -> io::Result<()> {
@@ -107,12 +129,13 @@ fn record_loss(folder: &Folder, records: &mut Database, age: Age) -> io::Result<
     match age {
         Age::Current | Age::Moved | Age::Twin => Ok(()),
         Age::Old => record_in(records, None, Cause::OldDisk, by_notes.into()),
-        Age::Emptied => record_in(records, None, Cause::OldDisk, by_key.into()),
+        Age::Emptied => record_in(records, None, Cause::OldDisk, by_key.into())
+            .and_then(|()| mark_unnoted(folder, records)),
         // The operator has brought these rooms on purpose, so only those wait that others have more of.
         Age::Replaced => {
             record_recovered_in(records, None, Cause::OldDisk, REPLACED.into())?;
             let mut rooms = RoomFiles::listed_in(records)?;
-            rooms.retain(|room_id| folder.residents_note(room_id).is_some());
+            rooms.retain(|it| folder.residents_note(it).is_some() && !lacks_nothing(folder, it));
             let detail = "the room was imported in the place of a lost folder, and may be old";
             rooms
                 .iter()

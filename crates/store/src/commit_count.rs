@@ -4,8 +4,9 @@
 //! a word. An emptied file is a new database to it. Neither can be seen from inside the database.
 //!
 //! ```text
-//! file = copy copy
-//! copy = commits[8] checksum[4]          little-endian
+//! file   = copy copy events?
+//! copy   = commits[8] checksum[4]                     little-endian
+//! events = commits[8] count[8] sum[16] checksum[4]    a room's, if its commits are the copies'
 //! ```
 //!
 //! The count is written after the database's own fsync, so a crash never leaves it too high. It is
@@ -25,6 +26,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use crate::event_sum::EventSum;
 use crate::files::{
     is_bad_sector, private_file, remove_if_there, sync_folder_of, unless_forbidden,
 };
@@ -119,9 +121,29 @@ impl CommitCount {
         }
     }
 
+    /// The events that a room had at its last commit, if this file says so.
+    pub fn events_in(file: &Path) -> Option<EventSum> {
+        let bytes = std::fs::read(file).ok()?;
+        let events = checksum::unwrap(CHECKSUM_SEED, bytes.get(2 * COPY_BYTES..)?).ok()?;
+        let (commits, events) = events.split_first_chunk()?;
+        let (count, sum) = events.split_first_chunk()?;
+        let (count, sum) = (u64::from_le_bytes(*count), u128::from_le_bytes(sum.try_into().ok()?));
+        (Self::recorded_of(file).ok()? == u64::from_le_bytes(*commits))
+            .then_some(EventSum { count, sum })
+    }
+
     /// Records the count durably.
     pub fn write(&mut self, commits: u64) -> io::Result<()> {
-        let bytes = checksum::wrap(CHECKSUM_SEED, &commits.to_le_bytes()).repeat(2);
+        self.write_with(commits, None)
+    }
+
+    /// The same, with the events that a room has after so many commits.
+    pub fn write_with(&mut self, commits: u64, events: Option<EventSum>) -> io::Result<()> {
+        let mut bytes = checksum::wrap(CHECKSUM_SEED, &commits.to_le_bytes()).repeat(2);
+        if let Some(EventSum { count, sum }) = events {
+            let fields = [&commits.to_le_bytes()[..], &count.to_le_bytes(), &sum.to_le_bytes()];
+            bytes.extend(checksum::wrap(CHECKSUM_SEED, &fields.concat()));
+        }
         #[cfg(unix)]
         std::os::unix::fs::FileExt::write_all_at(&self.file, &bytes, 0)?;
         #[cfg(not(unix))]
@@ -131,7 +153,7 @@ impl CommitCount {
             self.file.sync_data()?;
         }
         self.recorded = Some(commits);
-        self.note.iter_mut().try_for_each(|note| note.write(commits))
+        self.note.iter_mut().try_for_each(|note| note.write_with(commits, events))
     }
 }
 

@@ -12,6 +12,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
 use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
+use crate::event_sum::EventSum;
 use crate::files::{close_to_others, lacks_descriptors, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
 use crate::record_counts::{self, RecordCounts};
@@ -80,6 +81,9 @@ pub struct Database {
     needs_scrub: bool,
     /// Whether one of our own [copied](crate::copied) rows has changed, and nobody has been told.
     pub(crate) has_rows_to_copy: bool,
+    /// A room's resolved events, and whether they [go into the count](crate::note_events).
+    pub(crate) events: Option<EventSum>,
+    pub(crate) are_events_noted: bool,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
     failure: Option<io::Error>,
@@ -182,6 +186,8 @@ impl Database {
             journal_pages: None,
             needs_scrub: false,
             has_rows_to_copy: false,
+            events: None,
+            are_events_noted: false,
             dirty: false,
             failure: None,
         }
@@ -336,7 +342,8 @@ impl Database {
             full.map_err(|error| self.fail(to_io(error)))?;
             self.begin().and_then(|()| self.end_transaction())?;
         }
-        Ok(self.syncing.up_to(self.counts.commits, journal.unwrap_or_default()))
+        let commit = self.syncing.up_to(self.counts.commits, journal.unwrap_or_default());
+        Ok(commit.with_events(self.events.filter(|_| self.are_events_noted)))
     }
 
     fn end_transaction(&mut self) -> io::Result<()> {

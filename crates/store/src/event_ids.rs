@@ -8,12 +8,32 @@ use std::io;
 use roomstate_event::EventId;
 use roomstate_room::{Position, Room};
 
+use crate::event_sum::EventSum;
 use crate::{Database, Remains};
 
 /// It sorts just before the record counts, so its last row is on a page that each commit writes anyway.
 pub(crate) const TABLE: &str = "stored ids";
 /// A row's key is its number, big-endian.
 const IDS_IN_A_ROW: usize = 16;
+
+/// The events that a room's file lists.
+pub(crate) fn sum_of_listed(database: &mut Database) -> io::Result<EventSum> {
+    let mut all = EventSum::default();
+    database.each(TABLE, |_, ids| all = ids.as_chunks().0.iter().fold(all, EventSum::with))?;
+    Ok(all)
+}
+
+/// Has the next commits note which events the room has, if it `is_current` and an export would have
+/// them all. An import in the place of this folder can then tell that it lacks none.
+pub fn note_events(room: &mut Room<Database>, is_current: bool) {
+    let so_far = room.log_mut().events.unwrap_or_default();
+    let new = (so_far.count as usize..room.len()).map(|it| room.id_at(Position::new(it)));
+    let is_noted = is_current && room.waiting_len() == 0;
+    // Only a withdrawal of assumptions moves events.
+    let all =
+        (!room.has_assumed_events()).then(|| new.fold(so_far, |it, id| it.with(id.as_bytes())));
+    (room.log_mut().events, room.log_mut().are_events_noted) = (all, is_noted);
+}
 
 /// Adds the events that have resolved since the last time. The caller commits.
 pub fn list_event_ids(room: &mut Room<Database>) -> io::Result<()> {

@@ -29,6 +29,8 @@ use crate::{checksum, lock};
 
 /// Among a folder's notes: its server's name, and its path.
 const OWNER_NOTE: &str = "owner";
+/// Among a folder's notes: the path of the notes of a copy that has taken its place.
+pub(crate) const SUCCESSOR_NOTE: &str = "successor";
 const RESIDENTS_NOTE_SEED: u32 = u32::from_le_bytes(*b"res1");
 
 /// Reads the count that is recorded for a database.
@@ -96,10 +98,6 @@ impl Folder {
 
     /// The notes beside ours that are of other folders of this name, and whether a server is running on each.
     pub(crate) fn other_notes(&self) -> Vec<(PathBuf, bool)> {
-        let owner_of = |notes: &Path| {
-            let note = fs::read_to_string(notes.join(OWNER_NOTE)).ok()?;
-            note.split_once('\n').map(|(name, path)| (name.to_owned(), PathBuf::from(path)))
-        };
         let Some((notes, own)) = self.age_notes.as_ref().and_then(|it| Some((it, owner_of(it)?)))
         else {
             return Vec::new();
@@ -113,18 +111,9 @@ impl Folder {
         beside.into_iter().flatten().flatten().filter_map(|it| of_other_folder(it.path())).collect()
     }
 
-    /// The name that this folder's notes have in their place.
-    pub(crate) fn name_of_notes(&self) -> Option<&str> {
-        self.age_notes.as_ref()?.file_name()?.to_str()
-    }
-
-    /// Takes in the notes that this folder had at another path. Those stay, since it may be a copy.
-    pub(crate) fn take_in_notes_named(&self, name: &str, count_of: CountOf) -> io::Result<()> {
-        let Some(notes) = &self.age_notes else { return Ok(()) };
-        match fs::canonicalize(notes.with_file_name(name)) {
-            Ok(earlier) if earlier != *notes => take_in_notes(notes, &earlier, count_of),
-            _ => Ok(()),
-        }
+    /// Where the notes outside the folder are.
+    pub(crate) fn notes(&self) -> Option<&Path> {
+        self.age_notes.as_deref()
     }
 
     /// The note that goes with one of the databases. Inside the folder, only rooms have one.
@@ -307,14 +296,22 @@ impl Folder {
     }
 }
 
+/// The server's name and the folder that some notes are about.
+pub(crate) fn owner_of(notes: &Path) -> Option<(String, PathBuf)> {
+    let note = fs::read_to_string(notes.join(OWNER_NOTE)).ok()?;
+    note.split_once('\n').map(|(name, path)| (name.to_owned(), PathBuf::from(path)))
+}
+
 /// Copies from `others` what `notes` lack, and all about each database that has a higher count there.
-fn take_in_notes(notes: &Path, others: &Path, count_of: CountOf) -> io::Result<()> {
-    let count = |note: &Path| match note.with_extension("count").exists() {
-        true => count_of(note),
-        false => Ok(0),
+pub(crate) fn take_in_notes(notes: &Path, others: &Path, count_of: CountOf) -> io::Result<()> {
+    let count = |note: &Path| {
+        let has_own_count = note.extension().is_some_and(|it| it == "count" || it == "residents");
+        let database = if has_own_count { note.into() } else { note.with_file_name("server.db") };
+        if database.with_extension("count").exists() { count_of(&database) } else { Ok(0) }
     };
     let mut files =
         fs::read_dir(others)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|it| !it.ends_with(OWNER_NOTE) && !it.ends_with(SUCCESSOR_NOTE));
     // The counts come last, since they decide about the rest, also after a crash.
     files.sort_by_key(|it| it.extension().is_some_and(|it| it == "count"));
     for other in files {
@@ -327,7 +324,7 @@ fn take_in_notes(notes: &Path, others: &Path, count_of: CountOf) -> io::Result<(
 }
 
 /// Writes a file durably: all of it, or nothing.
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let unfinished = path.with_extension("unfinished");
     let mut file =
         files::private_file().write(true).create(true).truncate(true).open(&unfinished)?;

@@ -4,6 +4,7 @@
 //! says what wrote it, and is left alone by any program that would not read it right.
 
 use std::io;
+use std::path::{Path, PathBuf};
 
 use roomstate_room::RULE_SET;
 
@@ -99,15 +100,18 @@ pub(crate) fn take_age(records: &mut Database) -> io::Result<u64> {
     Ok(kept.map_or(records.commits(), u64::from_le_bytes))
 }
 
-/// Stores the name of the notes of the folder's age, and returns the last one if that was another.
-/// The caller commits.
-pub(crate) fn swap_name_of_notes(records: &mut Database, name: &str) -> io::Result<Option<String>> {
+/// The notes that the folder had when it last served. Earlier versions have stored only their name.
+pub(crate) fn last_notes(records: &mut Database) -> io::Result<Option<PathBuf>> {
     let last = records.get(TABLE, NAME_OF_NOTES)?;
-    if last.as_deref() == Some(name.as_bytes()) {
-        return Ok(None);
+    Ok(last.map(|it| PathBuf::from(&*String::from_utf8_lossy(&it))))
+}
+
+/// The caller commits.
+pub(crate) fn set_last_notes(records: &mut Database, notes: &Path) -> io::Result<()> {
+    match last_notes(records)? {
+        Some(last) if last == notes => Ok(()),
+        _ => records.put(TABLE, NAME_OF_NOTES, notes.to_string_lossy().as_bytes()),
     }
-    records.put(TABLE, NAME_OF_NOTES, name.as_bytes())?;
-    Ok(last.and_then(|it| String::from_utf8(it).ok()))
 }
 
 /// Writes this program's stamp and the server's name, unless they are there.

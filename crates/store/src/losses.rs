@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Database, Records};
+use crate::{Database, Folder, Records};
 
 const TABLE: &str = "losses";
 const LIST: &[u8] = b"list";
@@ -54,6 +54,10 @@ pub struct Loss {
     /// Whether the notes outside the folder went with it, so that its lists of residents are old too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_lost_notes: bool,
+    /// Whether those notes have not seen the disk that it, or a loss that it goes on from, has taken.
+    /// So nothing tells whether that disk has ever run without the replicas.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unnoted: bool,
     /// The replicas that did not know the lost disk, because they came after it or had a loss too.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unknown_to: BTreeSet<ServerName>,
@@ -174,6 +178,12 @@ impl Losses {
             || read::<Vec<Loss>>(records, LIST)?.iter().any(is_later))
     }
 
+    /// Like [`has_lost_records_since`](Self::has_lost_records_since) the first, if every accepted loss counts.
+    pub fn may_ever_have_lost_records(records: &mut Database) -> io::Result<bool> {
+        let listed = read::<Vec<Loss>>(records, LIST)?.len() as u64;
+        Ok(Self::last_serial(records)? > listed || Self::has_lost_records_since(records, 0)?)
+    }
+
     /// When the newest open loss of the whole server came to light, of those that were not taken over.
     pub fn own_noticed_ms(&self) -> Option<u64> {
         let is_own = |it: &&Loss| it.room_id.is_none() && it.is_open() && !it.is_taken_over;
@@ -230,6 +240,16 @@ impl Losses {
     /// Logs and records a loss. It takes the place of an earlier one of that room and cause.
     pub fn record(&self, room_id: Option<&RoomId>, cause: Cause, detail: String) -> io::Result<()> {
         self.change(|records| record_in(records, room_id, cause, detail))
+    }
+
+    /// Logs and records that a replica has seen a later disk than this one.
+    pub fn record_old_disk(&self, folder: &Folder, replica: &ServerName) -> io::Result<()> {
+        let detail = format!("this disk is empty or old, since {replica} has seen a later one");
+        self.change(|records| {
+            let was_known = has_lost_everywhere(records)?;
+            record_in(records, None, Cause::OldDisk, detail)?;
+            if was_known { Ok(()) } else { mark_unnoted(folder, records) }
+        })
     }
 
     /// Logs and lists a loss that came to light only when it was made good, unless one is listed
@@ -383,6 +403,7 @@ pub(crate) fn record_in(
     // What no replica could give back after the earlier loss is still gone.
     let earlier = list.extract_if(.., is_replaced).last();
     let lacks_records = earlier.as_ref().is_some_and(|it| it.lacks_records);
+    let is_unnoted = earlier.as_ref().is_some_and(|it| it.is_unnoted);
     let (recovered_alone, unknown_to, later_replicas) = earlier
         .map(|it| (it.recovered_alone, it.unknown_to, it.later_replicas))
         .unwrap_or_default();
@@ -396,6 +417,7 @@ pub(crate) fn record_in(
         recovered_alone,
         lacks_records,
         has_lost_notes: false,
+        is_unnoted,
         unknown_to,
         later_replicas,
         is_taken_over: false,
@@ -419,8 +441,17 @@ pub(crate) fn record_recovered_in(
 
 /// Says in the outstanding losses that the notes outside the folder are gone too.
 pub(crate) fn mark_notes_lost(records: &mut Database) -> io::Result<()> {
+    edit_outstanding(records, |it| (it.has_lost_notes, it.is_unnoted) = (true, true))
+}
+
+/// Says in the outstanding losses that the notes outside the folder have not seen the lost disk.
+pub(crate) fn mark_unnoted(folder: &Folder, records: &mut Database) -> io::Result<()> {
+    edit_outstanding(records, |it| it.is_unnoted |= folder.has_notes_outside())
+}
+
+fn edit_outstanding(records: &mut Database, edit: impl FnMut(&mut Loss)) -> io::Result<()> {
     let mut list: Vec<Loss> = read(records, LIST)?;
-    list.iter_mut().filter(|it| it.is_outstanding()).for_each(|it| it.has_lost_notes = true);
+    list.iter_mut().filter(|it| it.is_outstanding()).for_each(edit);
     write(records, LIST, &list)
 }
 

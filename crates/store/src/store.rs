@@ -55,13 +55,7 @@ impl Store {
         }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;
-        // A folder that is restored under a new path would find no notes there.
-        if let Some(name) = folder.name_of_notes()
-            && let Some(last) = format::swap_name_of_notes(&mut database, name)?
-        {
-            let taken = folder.take_in_notes_named(&last, CommitCount::recorded_of);
-            unless_forbidden(taken)?;
-        }
+        crate::copies_of_folder::take_in_their_notes(&folder, &mut database)?;
         let is_restored = folder.restored_marker().exists();
         if is_restored {
             let detail = "the data folder was restored from a backup, and lacks what came later";

@@ -12,6 +12,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::commit_count::CommitCount;
+use crate::event_sum::EventSum;
 use crate::files::journal_of;
 
 /// A commit that a power cut could still take back.
@@ -22,6 +23,7 @@ pub struct Unsynced {
     /// The write-ahead log, unless SQLite has synced it.
     journal: Option<Arc<File>>,
     commits: u64,
+    events: Option<EventSum>,
 }
 
 /// A database's side of its syncs.
@@ -43,6 +45,10 @@ struct Progress {
 }
 
 impl Unsynced {
+    pub(crate) fn with_events(self, events: Option<EventSum>) -> Self {
+        Self { events, ..self }
+    }
+
     /// Makes this commit and all earlier ones durable. It blocks, unless they are already.
     pub fn sync(&self) -> io::Result<()> {
         let mut progress = self.progress.lock();
@@ -53,7 +59,7 @@ impl Unsynced {
             return Err(io::Error::other("an earlier commit could not be synced"));
         }
         self.journal.iter().try_for_each(|it| it.sync_data())?;
-        progress.count.iter_mut().try_for_each(|it| it.write(self.commits))?;
+        progress.count.iter_mut().try_for_each(|it| it.write_with(self.commits, self.events))?;
         (progress.synced, progress.has_failed) = (self.commits, false);
         Ok(())
     }
@@ -83,7 +89,7 @@ impl Syncing {
     }
 
     pub fn up_to(&self, commits: u64, journal: Option<Arc<File>>) -> Unsynced {
-        Unsynced { progress: self.progress.clone(), journal, commits }
+        Unsynced { progress: self.progress.clone(), journal, commits, events: None }
     }
 }
 

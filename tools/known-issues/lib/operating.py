@@ -168,6 +168,15 @@ class Operated(Server):
         return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
 
 
+class Upgraded(Operated):
+    """Until its upgrade it runs the program in the folder that the variable `earlier` names: that of f13052e7, or of 16bdcdfd."""
+
+    is_upgraded, earlier = False, "ROOMSTATE_BASE_BIN"
+
+    def program(self):
+        return super().program() if self.is_upgraded else Path(os.environ[self.earlier]) / "roomstate"
+
+
 def replicas(labels, *more, **options):
     servers = [Operated(label, *more, **options) for label in labels]
     for server in servers:

@@ -32,9 +32,19 @@ pub(super) struct Archive {
 struct Held {
     documents: Vec<Filed>,
     is_needed: bool,
+    lookup: Lookup,
     arrival: u64,
     /// What the server's own clock showed when it last gave us its document, and when that was.
     clock: Option<(i64, Time)>,
+}
+
+/// Whether one of our notaries has been asked about a server, since its last new document came.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Lookup {
+    #[default]
+    Due,
+    Unanswered(Time),
+    Answered,
 }
 
 #[derive(Clone)]
@@ -221,6 +231,19 @@ impl Archive {
         theirs.map_or(now.unix_ms, |theirs| theirs.min(now.unix_ms))
     }
 
+    pub fn note_lookup(&mut self, server: &str, lookup: Lookup) {
+        self.by_server.get_mut(server).into_iter().for_each(|held| held.lookup = lookup);
+    }
+
+    /// A key needs no lookup unless all its documents are such as anybody may have brought.
+    pub fn lookup_of(&self, server: &str, key_id: &str) -> Lookup {
+        let mut listing = self.believed(server).filter(|it| it.document.key(key_id).is_some());
+        match self.by_server.get(server) {
+            Some(held) if listing.all(|it| it.source() == Source::Notarised) => held.lookup,
+            _ => Lookup::Answered,
+        }
+    }
+
     pub fn has_retired(&self, server: &str, key_id: &str) -> bool {
         let mut listed = self.believed(server).flat_map(|filed| filed.document.keys());
         listed.any(|it| it.retired && it.id == key_id)
@@ -284,6 +307,9 @@ impl Archive {
         }
         (self.spare_bytes, self.arrivals) = (bytes, self.arrivals + 1);
         let held = self.by_server.entry(server.into()).or_default();
+        if !held.documents.iter().any(|filed| filed.name == name) {
+            held.lookup = Lookup::Due;
+        }
         held.documents.retain(|filed| filed.name != name);
         let (name, document) = (name.to_owned(), document.clone());
         held.documents.push(Filed {

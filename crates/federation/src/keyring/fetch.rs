@@ -14,6 +14,7 @@ use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
+use super::archive::Lookup;
 use super::notary::{MAX_QUERIED_SERVERS, NotaryAnswer, Query, ServerKeys};
 use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
 use super::{KeyDocument, KeyName, Keyring, Source};
@@ -193,6 +194,10 @@ impl Keyring {
             for document in answer.documents {
                 self.offer(&document).await;
                 tokio::task::coop::consume_budget().await;
+            }
+            if path == QUERY_PATH {
+                let mut archive = self.0.archive.lock();
+                batch.iter().for_each(|(server, _)| archive.note_lookup(server, Lookup::Answered));
             }
         }
         true

@@ -10,6 +10,7 @@
 mod archive;
 mod borrow;
 mod fetch;
+mod hearsay;
 mod notary;
 mod staple;
 
@@ -262,6 +263,9 @@ impl Keyring {
             let _ = if is_known() { offering.now_or_never() } else { Some(offering.await) };
         }
         self.find((server, key_id), address, is_known).await;
+        if is_known() {
+            self.check_hearsay((server, key_id), address).await;
+        }
         self.request_keys(server, key_id)
     }
 

@@ -3,6 +3,7 @@
 //! The [`Keyring`] holds the keys from this server's own sources. A room that names notaries has
 //! keys of its own instead, and [`RoomKeys`] hides that difference from whoever checks an event.
 
+mod missed_notaries;
 mod operator;
 mod room;
 mod seek;
@@ -21,12 +22,12 @@ use roomstate_federation::{Client, KeyDocument, Keyring};
 pub use roomstate_protocol::keys::MissingKey;
 use roomstate_protocol::keys::{MissingKeys, NotarisedKeys};
 use roomstate_store::Folder;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 pub use self::operator::OperatorError;
 pub use self::room::verified::{Unverified, Verified};
 pub use self::room::{RoomKeys, save_documents};
-pub(crate) use self::seek::{DocumentPage, DocumentQuery};
+pub(crate) use self::seek::{DocumentPage, DocumentQuery, MAX_APPOINTMENTS};
 pub use self::status::{KeyStatus, WantedKey};
 pub(crate) use self::stored::pin_imported;
 pub use self::succession::create_successor;
@@ -58,6 +59,8 @@ struct Store {
     missing: Mutex<MissingKeys>,
     /// Changes whenever some room's notaries are found to have signed another key.
     notarised: watch::Sender<()>,
+    /// Tells that none of some room's notaries has answered.
+    notaries_missed: Notify,
     /// The searches that requests have begun, the oldest first.
     searches: Mutex<Vec<tokio::task::AbortHandle>>,
     snapshot: Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>,
@@ -114,6 +117,7 @@ impl KeyStore {
             missing: Mutex::default(),
             searches: Mutex::default(),
             notarised: watch::Sender::default(),
+            notaries_missed: Notify::new(),
             to_compare,
             uncompared: Mutex::new(Some(uncompared)),
         })))
@@ -235,7 +239,8 @@ impl KeyStore {
         tokio::join!(
             self.keyring().clone().keep_stapled(),
             self.keep_saving(),
-            self.keep_comparing()
+            self.keep_comparing(),
+            self.keep_asking_missed_notaries()
         );
     }
 

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::stored::{
     keep_appointments, keep_approval, restore_appointment, restore_approval, restore_own_key,
 };
-use super::{KeyStore, MissingKey};
+use super::{KeyStore, MissingKey, RoomKeys};
 
 /// Why an operator's request about keys cannot be met.
 #[derive(Debug, thiserror::Error)]
@@ -134,6 +134,22 @@ impl KeyStore {
         self.0.records.run(save).await.map_err(|_| OperatorError::Stopping)?;
         appointments.iter().for_each(|it| self.keyring().publish_appointment(it.clone()));
         Ok(appointments)
+    }
+}
+
+impl RoomKeys {
+    /// Our appointments for the key with which a replica now signs, as JSON. There are none unless both
+    /// of us are notaries of the room, and that key is no notary key yet.
+    pub(crate) async fn reappoint(&self, replica: &ServerName, key_id: &str) -> Vec<String> {
+        let (keyring, notaries) = (self.store.keyring(), self.notary_keys());
+        if !notaries.knows(replica) || notaries.get(replica, key_id).is_some() {
+            return Vec::new();
+        }
+        let (own, keys) = (keyring.signing_key(), keyring.current_keys(replica));
+        self.seek_appointment(own.server(), own.key_id()).await;
+        let room_id = || self.room_id().map(RoomId::from);
+        let appoint = |key| Appointment::new((replica, key_id, key), room_id(), own).to_json();
+        keys.with_id(replica, key_id).filter(|_| self.is_own_notary()).map(appoint).collect()
     }
 }
 

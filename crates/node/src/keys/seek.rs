@@ -6,13 +6,15 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use roomstate_event::{Keys, Pdu, ServerName};
+use roomstate_event::{EventId, Keys, Pdu, ServerName};
 use roomstate_federation::{ClientError, KeyDocument, Lane};
 use roomstate_protocol::Timers;
 use roomstate_protocol::keys::Appointment;
+use roomstate_protocol::sync::wire::digest;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -30,6 +32,8 @@ const MAX_DOCUMENTS_PER_EVENT: usize = 2;
 /// A stored copy has few signatures, and says which key has made each. An event that takes more checks
 /// than this is paid for beforehand, by whoever has brought it.
 const USUAL_CHECKS: usize = 16;
+/// A room has no more notary keys than this, so no honest server sends more appointments.
+pub(crate) const MAX_APPOINTMENTS: usize = 256;
 const MAX_SEARCHES_FOR_REQUESTS: usize = 128;
 const DISPUTES_AT_ONCE: usize = 16;
 
@@ -279,6 +283,13 @@ impl RoomKeys {
         if self.has_notaries() { self.fetch_pages(replica, None, keep).await } else { Ok(()) }
     }
 
+    /// A digest of the keys that have been appointed, whatever their order. It is 0 without any.
+    pub(crate) fn appointments_digest(&self) -> u32 {
+        let Some(room) = self.notarised().map(|it| it.read()) else { return 0 };
+        let keys = room.appointments().iter().filter_map(Appointment::key);
+        digest(0, keys.map(|key| EventId::from_bytes(*key.as_bytes())))
+    }
+
     /// Hands the room's appointments to a resident, and takes those that it has.
     pub(crate) async fn exchange_appointments(
         &self,
@@ -286,7 +297,11 @@ impl RoomKeys {
     ) -> Result<(), ClientError> {
         let appointments = self.appointments();
         let query = DocumentQuery { servers: Some(Vec::new()), skip: 0, appointments };
-        self.offer(&self.ask(resident, &query).await?.documents).await;
+        let mut theirs = self.ask(resident, &query).await?.documents;
+        theirs.truncate(MAX_APPOINTMENTS);
+        if self.charge(resident, theirs.len()).is_ok() {
+            self.offer(&theirs).await;
+        }
         Ok(())
     }
 
@@ -344,7 +359,7 @@ impl RoomKeys {
         task
     }
 
-    fn is_own_notary(&self) -> bool {
+    pub(super) fn is_own_notary(&self) -> bool {
         let own = self.store.keyring().signing_key();
         let is_notary =
             |keys: &Keys| keys.contains(own.server(), own.key_id(), &own.verifying_key());
@@ -426,6 +441,7 @@ impl RoomKeys {
                 ?notaries,
                 "none of the room's notaries is in reach"
             );
+            self.store.0.notaries_missed.notify_one();
         }
     }
 
@@ -465,13 +481,17 @@ impl RoomKeys {
         let page: DocumentPage = request.send().await?.json().await?;
         // It waits and does not give up, or a key on a late page might never be reached.
         while query.skip > 0
-            && let Some(budgets) = self.store.0.budgets.get().and_then(Weak::upgrade)
-            && let Err(wait) = budgets.charge_for_documents(resident, page.documents.len())
+            && let Err(wait) = self.charge(resident, page.documents.len())
         {
-            drop(budgets);
             sleep(wait).await;
         }
         Ok(page)
+    }
+
+    /// Charges a resident for checking so many documents, or says how long it is out of budget.
+    fn charge(&self, resident: &str, documents: usize) -> Result<(), Duration> {
+        let budgets = self.store.0.budgets.get().and_then(Weak::upgrade);
+        budgets.map_or(Ok(()), |it| it.charge_for_documents(resident, documents))
     }
 }
 

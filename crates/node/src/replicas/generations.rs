@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use roomstate_event::ServerName;
 use roomstate_protocol::readiness::{Receipt, are_records_back};
 use roomstate_protocol::replicas::DiskGeneration;
-use roomstate_store::{Cause, Database, Loss, Losses};
+use roomstate_store::{Database, Loss, Losses};
 use serde::{Deserialize, Serialize};
 
 use crate::rooms::{Context, Rooms};
@@ -39,9 +39,10 @@ pub(super) struct OwnLoss {
 struct Heard {
     #[serde(flatten)]
     generation: DiskGeneration,
-    /// The serial number of our newest loss, as of when that disk last had all its records.
-    #[serde(default)]
-    after_loss: u64,
+    /// The serial number of our newest loss, as of when that disk last had all its records. An earlier
+    /// version has stored neither that, nor what its accepted losses had cost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    after_loss: Option<u64>,
     /// How many other replicas have been taken off the list since. Each counts as a lost disk.
     #[serde(default)]
     others_dropped: usize,
@@ -90,9 +91,14 @@ impl Generations {
         !self.has_changed.swap(true, Ordering::AcqRel)
     }
 
+    /// Whether this disk has been held against a replica's memory of it, in this run.
+    pub fn is_examined_by(&self, name: &ServerName) -> bool {
+        self.examined.lock().contains(name)
+    }
+
     /// The generation to leave with a replica. It is durable here first.
     pub async fn for_replica(&self, name: &ServerName) -> Result<Option<DiskGeneration>, JobError> {
-        if !self.examined.lock().contains(name) {
+        if !self.is_examined_by(name) {
             return Ok(None);
         }
         let (run, mut tick) = (self.run, self.tick.lock().await);
@@ -113,18 +119,17 @@ impl Generations {
         held: Option<DiskGeneration>,
         has_lost: bool,
     ) -> Result<(), JobError> {
-        if self.examined.lock().contains(name) {
+        if self.is_examined_by(name) {
             return Ok(());
         }
         if let Some(held) = held
             && self.context.records.run(move |it| is_of_later_disk(it, held)).await?
         {
-            let detail = format!("this disk is empty or old, since {name} has seen a later one");
-            let context = self.context.clone();
+            let (context, name) = (self.context.clone(), name.clone());
             errors::blocking_job(move || {
                 context
                     .losses
-                    .record(None, Cause::OldDisk, detail)
+                    .record_old_disk(&context.folder, &name)
                     .map_err(JobError::unavailable)?;
                 context.records.transact(|records| {
                     let refills =
@@ -269,7 +274,7 @@ impl Generations {
             let held = records.get(REPLICAS_TABLE, name.as_bytes())?;
             let held: Option<Heard> = held.and_then(|json| serde_json::from_slice(&json).ok());
             let (after_loss, others_dropped) =
-                held.map_or((0, 0), |it| (it.after_loss, it.others_dropped));
+                held.map_or((Some(0), 0), |it| (it.after_loss, it.others_dropped));
             let new = new.map(|generation| Heard::now(records, generation)).transpose()?;
             let new = new.map(|it| {
                 if lacks_records { Heard { after_loss, others_dropped, ..it } } else { it }
@@ -277,10 +282,13 @@ impl Generations {
             if new.is_some() && new != held {
                 records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&new)?)?;
             }
+            let has_lost = match after_loss {
+                Some(serial) => Losses::has_lost_records_since(records, serial)?,
+                None => Losses::may_ever_have_lost_records(records)?,
+            };
             Ok(Memory {
                 generation: held.map(|it| it.generation),
-                lacks_records: Losses::has_lost_records_since(records, after_loss)?
-                    || others_dropped >= copies.max(1),
+                lacks_records: has_lost || others_dropped >= copies.max(1),
             })
         });
         swap.await
@@ -291,7 +299,7 @@ impl Heard {
     fn now(records: &mut Database, generation: DiskGeneration) -> io::Result<Self> {
         Ok(Self {
             generation,
-            after_loss: Losses::last_serial(records)?,
+            after_loss: Some(Losses::last_serial(records)?),
             others_dropped: 0,
             is_dropped: false,
         })

@@ -63,6 +63,10 @@ struct Page {
     version: u64,
     /// Whether the answering server's own list is known to be complete.
     is_complete: bool,
+    /// For a replica, whether the answering server [can stand in](Replicas::can_stand_in_for) for
+    /// the others even if it is not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    can_stand_in: bool,
     /// For a replica, whether the answering server has lost something that no replica has given back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_lost: bool,
@@ -317,17 +321,31 @@ pub(super) async fn hold_every_room_of(
     }
 }
 
-/// Takes the rooms and the rows of a replica that lacks none itself.
+/// Takes the rooms and the rows of a replica that has all which was acknowledged with its help.
 pub(super) async fn hold_complete_list_of(
     replicas: &Replicas,
     replica: &ServerName,
 ) -> Result<(), ClientError> {
     match hold_rooms_of(replicas, replica, UNSEEN, Standing::Joining).await? {
         Page { version: UNSEEN, .. } => Err(lacks_key(replica)),
-        Page { is_complete: false, .. } => {
-            Err(ClientError::BadResponse("it is catching up itself".into()))
+        page => page.require_complete(),
+    }
+}
+
+/// Like [`ask_for_run`], and fails unless the replica has all which was acknowledged with its help.
+pub(super) async fn ask_if_complete(
+    replicas: &Replicas,
+    replica: &ServerName,
+) -> Result<(), ClientError> {
+    read_page(replicas, replica, UNSEEN, "").await?.require_complete()
+}
+
+impl Page {
+    fn require_complete(&self) -> Result<(), ClientError> {
+        match self.is_complete || self.can_stand_in {
+            true => Ok(()),
+            false => Err(ClientError::BadResponse("it is catching up itself".into())),
         }
-        _ => Ok(()),
     }
 }
 
@@ -528,6 +546,7 @@ async fn serve_rooms(
         page.own_loss = generations.own_loss_for(&origin).await?;
         let theirs = view.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
         page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);
+        page.can_stand_in = replicas.can_stand_in_for(&origin);
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick, refills });
         let memory = generations.swap(origin.clone(), new, query.lacks_records).await?;
         (page.generation, page.lacks_records) = (memory.generation, memory.lacks_records);

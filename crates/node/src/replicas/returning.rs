@@ -2,10 +2,10 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roomstate_event::ServerName;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::Timers;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Replicas, inventory};
 use crate::JobError;
@@ -16,35 +16,60 @@ impl Replicas {
         self.0.in_sync.peek(|it| it.may_be_out(now().time))
     }
 
+    /// Whether a replica may catch up with this server alone, which may have yet to hear the others.
+    /// Both the notes and that replica must have found this disk current. And a server that has
+    /// fenced it off knows that the others have gone on.
+    pub(super) fn can_stand_in_for(&self, name: &ServerName) -> bool {
+        let context = &self.0.context;
+        self.0.generations.is_examined_by(name)
+            && context.folder.has_notes_outside()
+            && context.losses.outstanding().is_empty()
+            && context.loss_of_rooms().is_none()
+            && !self.0.in_sync.peek(|it| it.has_fenced_off(name))
+    }
+
     /// Succeeds once this server has all that any replica had acknowledged before the call.
     pub async fn catch_up(&self) -> Result<(), JobError> {
         let began = now().time;
+        self.take_from_enough(None).await?;
+        self.0.in_sync.step(|it, _| it.note_caught_up(began)).await
+    }
+
+    /// The same for the events of one room, within the time that a request may wait.
+    pub async fn catch_up_in(&self, room_id: &RoomId) -> Result<(), JobError> {
+        let patience = 2 * Timers::DEFAULT.sync.sync_request;
+        let taken = timeout(patience, self.take_from_enough(Some(room_id))).await;
+        taken.unwrap_or_else(|_| Err(not_handed_over("that is still under way")))
+    }
+
+    async fn take_from_enough(&self, only: Option<&RoomId>) -> Result<(), JobError> {
         let mut needed = self.0.in_sync.peek(|it| it.needed_to_catch_up(self.required_copies()));
         let mut hand_overs = FuturesUnordered::from_iter(
-            self.all().into_iter().map(|it| self.take_all_from(it.name)),
+            self.all().into_iter().map(|it| self.take_from(it.name, only)),
         );
         let mut failure = String::new();
         while needed > 0 {
             match hand_overs.next().await {
                 Some(Ok(())) => needed -= 1,
                 Some(Err(error)) => failure = error.to_string(),
-                None => {
-                    let reason = "the other replicas may have acknowledged more, and have not handed it over";
-                    return Err(JobError::unavailable(format!("{reason}: {failure}")));
-                }
+                None => return Err(not_handed_over(&failure)),
             }
         }
-        drop(hand_overs);
-        self.0.in_sync.step(|it, _| it.note_caught_up(began)).await
+        Ok(())
     }
 
-    async fn take_all_from(&self, name: ServerName) -> Result<(), ClientError> {
+    async fn take_from(&self, name: ServerName, only: Option<&RoomId>) -> Result<(), ClientError> {
         inventory::ask_for_run(self, &name).await?;
         let run = self.0.syncing.runs.of(&name);
         let take = async {
-            inventory::hold_complete_list_of(self, &name).await?;
-            self.0.syncing.take_rooms_from(&name, |it| !it.is_removed()).await;
-            inventory::ask_for_run(self, &name).await
+            if let Some(room_id) = only {
+                self.0.syncing.take_events_from(&name, room_id).await;
+            } else {
+                inventory::hold_complete_list_of(self, &name).await?;
+                self.0.syncing.take_rooms_from(&name, |it| !it.is_removed()).await;
+            }
+            // Loading a room there may have brought a loss to light.
+            inventory::ask_if_complete(self, &name).await
         };
         tokio::select! {
             biased;
@@ -65,6 +90,11 @@ impl Replicas {
             }
         }
     }
+}
+
+fn not_handed_over(cause: &str) -> JobError {
+    let reason = "the other replicas may have acknowledged more, and have not handed it over";
+    JobError::unavailable(format!("{reason}: {cause}"))
 }
 
 pub(super) async fn keep_catching_up(replicas: Replicas) {

@@ -122,7 +122,6 @@ impl Context {
         )
         .into();
         let budget = |burst| Mutex::new(Budget::new(limits.sender_rates(), burst));
-        identity::recall_secrets(&key_file, &folder)?;
         let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;

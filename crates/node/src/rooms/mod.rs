@@ -69,8 +69,8 @@ pub(crate) use self::known_residents::KnownResidents;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
-    Delivery, add_join_contact, has_unmet_servers, note_all_servers_met, note_unmet_servers,
-    role_as_source,
+    Delivery, add_join_contact, close_for_deletion, has_unmet_servers, note_all_servers_met,
+    note_unmet_servers, role_as_source,
 };
 pub(crate) use self::live::door::{
     close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap, join_contacts, ways_in,

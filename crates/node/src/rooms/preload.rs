@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use roomstate_event::{Keys, RoomId, ServerName};
 use roomstate_room::{Position, Room};
-use roomstate_store::{Database, Store};
+use roomstate_store::{Database, Store, list_event_ids};
 
 use super::{KnownResidents, can_start_room};
 use crate::keys;
@@ -29,6 +29,7 @@ pub fn preload(
         super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
         room.log_mut().put(super::live::FRESH_IMPORT_TABLE, b"", b"")?;
+        list_event_ids(&mut room)?;
         Ok((create, room.into_log()))
     })
 }

@@ -12,14 +12,15 @@ use roomstate_protocol::sync::{Action, Input, Lost, Report};
 use roomstate_store::{Cause, Loss};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::room::{RoomSync, newest_loss};
-use super::{Syncing, gossip, hand_over};
+use super::{Syncing, TIMERS, gossip, hand_over};
 use crate::rooms::{
     KnownResidents, excuse_own_events, has_had_user, idle_if, join_contacts, note_residents,
     renew_residents,
 };
-use crate::{JobError, LiveRoom, Priority, Standing};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
 pub(super) const GUESSES: usize = 32;
@@ -305,6 +306,7 @@ impl Driver {
             }
             Action::SyncWith(request) => drop(self.tasks.spawn(async move {
                 let report = hand_over::sync_with(&syncing, &sync, &request).await;
+                take_appointments(&sync.room, &report).await;
                 let is_linked = sync
                     .mesh()
                     .is_none_or(|it| it.neighbours().iter().any(|it| request.name == **it));
@@ -394,6 +396,16 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.syncing.leave(&self.sync, self.is_at_rest());
+    }
+}
+
+/// Fetches the appointments of notaries that a server has, unless they are the same as ours.
+async fn take_appointments(room: &RoomHandle, report: &Report) {
+    let (keys, theirs) = (room.keys(), report.answer.as_ref().map_or(0, |it| it.appointments));
+    if theirs != 0 && keys.has_notaries() && theirs != keys.appointments_digest() {
+        let _ = timeout(TIMERS.sync.sync_request, keys.exchange_appointments(&report.name)).await;
+        // Every commit saves what the room's keys have gained.
+        let _ = room.run_admitted(Priority::Live, |_| Ok(())).await;
     }
 }
 

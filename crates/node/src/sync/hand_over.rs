@@ -28,6 +28,8 @@ type Waiters = Vec<Weak<HandOver>>;
 #[derive(Default)]
 struct HandOver {
     has_begun: AtomicBool,
+    /// Whether the merges that wait for their turn must have had it.
+    awaits_turns: bool,
     done: Notify,
 }
 
@@ -40,12 +42,17 @@ impl Syncing {
     ) {
         let rooms =
             Vec::from_iter(self.rooms.matching(is_wanted).iter().map(|it| it.room_id().clone()));
-        let take = |room_id| self.take_room_from(room_id, replica);
+        let take = |room_id| self.take_room_from(room_id, replica, true);
         stream::iter(rooms).for_each_concurrent(ROOMS_AT_ONCE, take).await;
     }
 
-    async fn take_room_from(&self, room_id: RoomId, replica: &ServerName) {
-        let hand_over = Arc::<HandOver>::default();
+    /// The same for one room, in which some events may still wait for their turn.
+    pub(crate) async fn take_events_from(&self, replica: &ServerName, room_id: &RoomId) {
+        self.take_room_from(room_id.clone(), replica, false).await;
+    }
+
+    async fn take_room_from(&self, room_id: RoomId, replica: &ServerName, awaits_turns: bool) {
+        let hand_over = Arc::new(HandOver { awaits_turns, ..HandOver::default() });
         {
             let mut all = self.hand_overs.0.lock();
             all.retain(|_, waiters| {
@@ -82,8 +89,9 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     if !hand_overs.is_empty() && has_handed_over(Some(report.outcome)) {
         // A room that serves takes a postponed event as held, but would not hand it on yet.
         let is_settled = |room: &mut LiveRoom| Ok(room.postponed().is_empty());
-        if matches!(sync.room.run_admitted(Priority::Live, is_settled).await, Ok(true)) {
-            hand_overs.iter().for_each(|it| it.done.notify_one());
+        if let Ok(is_settled) = sync.room.run_admitted(Priority::Live, is_settled).await {
+            let done = hand_overs.iter().filter(|it| is_settled || !it.awaits_turns);
+            done.for_each(|it| it.done.notify_one());
         }
     }
     report

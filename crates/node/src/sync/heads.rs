@@ -34,7 +34,9 @@ pub(super) fn heads_for(
     }
     let (amid_backlog, followers) =
         (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
-    let heads = Heads { amid_backlog, followers, contacts, ..heads };
+    let handle = syncing.rooms.get_unheld(room.room_id());
+    let appointments = handle.map_or(0, |it| it.keys().appointments_digest());
+    let heads = Heads { amid_backlog, followers, appointments, contacts, ..heads };
     if !is_replica {
         return Ok(heads);
     }

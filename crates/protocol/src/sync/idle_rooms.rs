@@ -120,6 +120,10 @@ impl Tag {
         {
             hash.update(number.to_le_bytes());
         }
+        // Without any, the tag is that of earlier versions.
+        if answer.appointments != 0 {
+            hash.update(answer.appointments.to_le_bytes());
+        }
         ids.iter().for_each(|id| hash.update(id.as_bytes()));
         Self::from_hash(hash)
     }
@@ -355,11 +359,12 @@ mod tests {
         let same: [fn(&mut Heads); 3] =
             [|it| it.heads.reverse(), |it| it.log.epoch = 1, |it| it.run = Some(1)];
         assert!(same.into_iter().all(|it| tag_after(it) == Tag::of(&answer)));
-        let other: [fn(&mut Heads); 4] = [
+        let other: [fn(&mut Heads); 5] = [
             |it| it.heads.truncate(1),
             |it| it.log.length = 1,
             |it| it.waiting = 1,
             |it| it.followers = 1,
+            |it| it.appointments = 1,
         ];
         assert!(other.into_iter().all(|it| tag_after(it) != Tag::of(&answer)));
     }

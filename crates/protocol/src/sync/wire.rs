@@ -68,6 +68,9 @@ pub struct Heads {
     /// A digest of the servers in the room that it knows to speak only Matrix.
     #[serde(default)]
     pub followers: u32,
+    /// A digest of the notary keys that it knows to have been appointed, or 0.
+    #[serde(default)]
+    pub appointments: u32,
     /// Other servers that hold the room.
     pub contacts: Vec<ServerName>,
 }

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_matrix::owed_to_followers;
+use roomstate_node::rooms::close_for_deletion;
 use roomstate_node::{Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
 use serde::Deserialize;
@@ -50,12 +51,14 @@ pub(super) async fn delete_room(
 ) -> Result<Json<Value>, MatrixError> {
     // A deletion ends only the marks that it has seen.
     server.replicas().require_heard().await?;
-    if let Some(room) = server.rooms.get(&room_id).filter(|_| !force)
-        && let Err(refusal) = require_delivered(&server, &room).await
-        // Nothing can be sent from a room that cannot be read.
-        && !room.is_removed()
-    {
-        return Err(refusal);
+    let mut closed = None;
+    if let Some(room) = server.rooms.get(&room_id).filter(|_| !force) {
+        match close_once_delivered(&server, &room).await {
+            Ok(closure) => closed = Some((room, closure)),
+            // Nothing can be sent from a room that cannot be read.
+            Err(_) if room.is_removed() => {}
+            Err(refusal) => return Err(refusal),
+        }
     }
     errors::detached(async move {
         let has_something = server.joins.is_stored(&room_id).await?
@@ -66,10 +69,19 @@ pub(super) async fn delete_room(
             server.room(&room_id)?;
         }
         server.delete_room(&room_id).await?;
+        drop(closed);
         super::copy_decision(&server, None).await?;
         Ok(Json(json!({})))
     })
     .await
+}
+
+/// Only a count in a room that takes no more events is final. One comes before that, so that a deletion
+/// which is refused anyway holds nobody up.
+async fn close_once_delivered(server: &Server, room: &RoomHandle) -> Result<Arc<()>, MatrixError> {
+    require_delivered(server, room).await?;
+    let closure = room.run_admitted(Priority::Live, |room| Ok(close_for_deletion(room))).await?;
+    require_delivered(server, room).await.map(|()| closure)
 }
 
 /// Waits a little for the events that are owed to other servers, and else refuses with their number.

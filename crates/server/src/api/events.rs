@@ -178,6 +178,10 @@ pub(super) async fn export(
     Query(partial): Query<Partial>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
+    partial.require(!server.replicas().may_be_out())?;
+    if !partial.is_asked() && room.summary().standing.is_serving() {
+        server.replicas().catch_up_in(&room_id).await?;
+    }
     let unresolved = || server.intake().parked.waiting_in(&room_id) + room.summary().waiting;
     let waiting = unresolved();
     let extent = |room: &mut LiveRoom| {
@@ -189,7 +193,7 @@ pub(super) async fn export(
     let (length, assumed, incarnation, is_whole) = room.run(Priority::Bulk, extent).await?;
     // Events may have begun or ceased to wait while that job was in the queue.
     let waiting = [(WAITING_HEADER, assumed + waiting.max(unresolved()))];
-    partial.require(is_whole && !server.replicas().may_be_out())?;
+    partial.require(is_whole)?;
     let (after, late_before) = after.map(|it| split_token(&it)).unzip();
     let list_late = move |room: &mut LiveRoom| {
         room.require_incarnation(incarnation).map(|()| made_whole_since(room, late_before))

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use roomstate_federation::now;
 use roomstate_protocol::budget::Cost;
 use roomstate_room::{FalseTop, Position, RoomError};
-use roomstate_store::{Cause, is_damage, is_unreadable, list_event_ids};
+use roomstate_store::{Cause, is_damage, is_unreadable, list_event_ids, note_events};
 
 use super::committer::{self, Group};
 use super::open_rooms::lacks_descriptors;
@@ -149,6 +149,9 @@ fn end_group(handle: &RoomHandle, loaded: &mut Loaded) -> io::Result<()> {
     let published = published::prepare(room);
     if room.log_mut().needs_commit() {
         list_event_ids(room)?;
+        let has_lost = !room.context.losses.outstanding_in(room.room_id()).is_empty();
+        let is_current = room.is_whole() && !has_lost;
+        note_events(room, is_current);
         commit = Some(room.log_mut().write_commit()?);
     }
     let gone = noting_residents::departures(room, Position::new(loaded.before.resolved));

@@ -261,10 +261,15 @@ impl InSync {
         self.others().filter(move |(_, it)| is_returning && it.is_none_or(is_old)).map(|it| it.0)
     }
 
+    /// Whether no copy to or from this replica counts.
+    pub fn has_fenced_off(&self, name: &ServerName) -> bool {
+        self.to_store().is_some_and(|it| it.replica == *name)
+    }
+
     /// What a copy for this replica has to say, unless it would not count.
     pub fn certainty_for(&self, now: Time, name: &ServerName) -> Option<Certainty> {
         match self.in_touch_until {
-            _ if self.to_store().is_some_and(|it| it.replica == *name) => None,
+            _ if self.has_fenced_off(name) => None,
             _ if !self.has_spare => Some(Certainty::InTouch),
             Some(until) if now < until => Some(Certainty::InTouch),
             _ if self.has_heard_all => Some(Certainty::CutOff),

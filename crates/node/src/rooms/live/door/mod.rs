@@ -18,7 +18,7 @@ mod work;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu, ServerName};
@@ -64,6 +64,8 @@ pub(crate) struct Door {
     waiting_removals: WaitingRemovals,
     /// Whether the assumptions are to be withdrawn before the next job.
     is_withdrawing: bool,
+    /// While this lives, no event gets in.
+    closure: Weak<()>,
     /// When the queue next has work, or a waiting event expires.
     pub due: Option<Time>,
     /// The time that all deliveries together have taken.
@@ -83,6 +85,7 @@ impl Door {
             roles: Roles::load(room)?,
             waiting_removals: WaitingRemovals::load(room)?,
             is_withdrawing: false,
+            closure: Weak::new(),
             due,
             time_spent: Duration::ZERO,
         })
@@ -113,6 +116,13 @@ impl Door {
     fn wake_at(&mut self, time: Option<Time>) {
         self.due = self.due.into_iter().chain(time).min();
     }
+}
+
+/// Refuses all events for as long as the result is kept, because the room is about to be deleted.
+pub fn close_for_deletion(room: &mut LiveRoom) -> Arc<()> {
+    let closure = room.door.closure.upgrade().unwrap_or_default();
+    room.door.closure = Arc::downgrade(&closure);
+    closure
 }
 
 /// The events that one source brings to one room, in a request or over a whole pull.
@@ -184,6 +194,9 @@ impl Delivery {
         room: &mut LiveRoom,
         event: Verified,
     ) -> Result<Result<Inserted, JobError>, JobError> {
+        if room.door.closure.strong_count() > 0 {
+            return Ok(Err(JobError::unavailable("this server's operator is deleting the room")));
+        }
         let (began, first, id) = (now().time, room.end(), event.id());
         if self.source == Source::Operator && room.context.settings.name != *event.origin() {
             unmet::note_unmet_servers(room)?;

@@ -1,0 +1,71 @@
+//! A data folder that is copied, moved or restored to another path, where it gets other notes.
+//!
+//! Whichever of the two has served last is the current one, and a start on the other is a known loss.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use crate::commit_count::CommitCount;
+use crate::files::{remove_if_there, unless_forbidden};
+use crate::folder::{SUCCESSOR_NOTE, owner_of, replace, take_in_notes};
+use crate::{Database, Folder, age, format, lock};
+
+/// Has a folder's notes say all that those of its other copies do. The caller commits.
+pub(crate) fn take_in_their_notes(folder: &Folder, records: &mut Database) -> io::Result<()> {
+    let Some(own) = folder.notes() else { return Ok(()) };
+    for notes in notes_of_copies(own, records)? {
+        match take_in_notes(own, &notes, CommitCount::recorded_of) {
+            taken if notes.parent() == own.parent() => _ = unless_forbidden(taken)?,
+            taken => _ = unless_failing(&notes, taken),
+        }
+    }
+    if format::last_notes(records)?.is_none() {
+        format::set_last_notes(records, own)
+    } else {
+        Ok(())
+    }
+}
+
+/// Makes a folder's other copies old, but for those on which a twin is running. The server must be
+/// listening and have no loss to catch up with, or a start by mistake would outdate the right folder.
+pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Result<()> {
+    let Some(own) = folder.notes() else { return Ok(()) };
+    let is_stopped = |notes: &&PathBuf| owner_of(notes).is_none_or(|it| !lock::is_locked(&it.1));
+    for notes in notes_of_copies(own, records)?.iter().filter(is_stopped) {
+        if let Some(age) = unless_failing(notes, age::later_than(notes)) {
+            // After a crash in between, this folder takes those notes in again.
+            records.commit_after(age)?;
+            let named = replace(&notes.join(SUCCESSOR_NOTE), own.to_string_lossy().as_bytes());
+            unless_failing(notes, named.and_then(|()| age::note(notes, age)));
+        }
+    }
+    unless_forbidden(remove_if_there(&own.join(SUCCESSOR_NOTE)))?;
+    format::set_last_notes(records, own)
+}
+
+/// The notes with which the folder has last served, and those of all that have taken their place or ours.
+fn notes_of_copies(own: &Path, records: &mut Database) -> io::Result<Vec<PathBuf>> {
+    let successor_of = |it: &Path| fs::read_to_string(it.join(SUCCESSOR_NOTE)).ok().map(Into::into);
+    let mut named =
+        Vec::from_iter(format::last_notes(records)?.into_iter().chain(successor_of(own)));
+    let mut found = Vec::new();
+    while let Some(path) = named.pop() {
+        // The place of all notes may have moved too.
+        let beside_ours = own.with_file_name(path.file_name().unwrap_or_default());
+        for notes in [path, beside_ours].iter().filter_map(|it| fs::canonicalize(it).ok()) {
+            if notes != own && owner_of(&notes).is_some() && !found.contains(&notes) {
+                named.extend(successor_of(&notes));
+                found.push(notes);
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Another folder's notes may be on the failing disk that this one has just left.
+fn unless_failing<T>(notes: &Path, outcome: io::Result<T>) -> Option<T> {
+    let notes = notes.display();
+    outcome
+        .inspect_err(|error| tracing::warn!(%error, %notes, "cannot use an earlier folder's notes"))
+        .ok()
+}
