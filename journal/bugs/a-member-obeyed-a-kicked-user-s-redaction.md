@@ -14,5 +14,16 @@ proves.
 
 **Cost.** Each such redaction has all members ask their witnesses, and absent ones delay its frame by two seconds.
 
-**What remains.** A member that cannot reach its witnesses takes one resident's word, so that they cannot keep a moderator from erasing. And one that has never seen a
-kick lets that user erase its own messages.
+## Silence cleared a redaction
+
+That fix let one resident stand in for absent witnesses, and asked nobody about a user's redaction of its own message. So one liar erased the owner's message while the witnesses were busy,
+and a member that had joined after the kick let the kicked user erase its own.
+
+**Fix.** A redaction about which too few witnesses answer is in doubt, like one with an open kick. It is stored unshown, and the witnesses are asked in the background until they judge it. Clients then get it.
+That gives them no new power, since a feed stands still without their signatures anyway. Their word can no longer widen a reach beyond the cited power levels.
+A user's own message is exempt only in a frame that continues the member's only head. Every unseen kick then precedes all of the redaction's parents, and residents obey it too.
+
+**Test.** The scenarios `one-resident-erases-nothing-while-the-witnesses-are-busy` and `member-that-never-saw-a-kick-keeps-the-kicked-user-s-message`. In `undone_kicks`:
+`a_redaction_waits_for_silent_witnesses_and_reaches_clients_once_they_answer` and `witnesses_cannot_give_a_redaction_more_reach_than_its_power_levels`.
+
+**Cost.** A member shows a redacted message for as long as its witnesses do not answer. In a room with forks, every frame with a redaction has each member ask `threshold` witnesses.

@@ -12,4 +12,4 @@
 
 **Cost.** Each skipped event is read once after a start.
 
-**Still open.** Words are shown while their redaction waits behind a gap that is not crossed (`waiting-redaction-hides-its-target`), and after a withdrawal.
+This is now a case of [the rule for all waiting redactions](a-waiting-redaction-hid-nothing.md).

@@ -203,6 +203,7 @@ def source_cannot_forge_our_user_s_power_levels():
     require(event_id(forged) not in entries(server, room).values(), "A's state has the forged power levels")
 
 
+@must_hold
 def waiting_redaction_hides_its_target():
     """A moderator's redaction waits behind a gap that nobody crosses. In the control there is no gap."""
     with set_up():

@@ -302,6 +302,7 @@ def withdrawn_state_is_gone():
     require(within(10, lambda: server.state(room).status == 200), f"the present gets {server.state(room).status}: {server.call(in_room(room, 'assumptions')).json}")
 
 
+@must_hold
 def redaction_within_a_gap_counts_once_it_is_filled():
     """Within a gap a user redacts its own message, and leaves. A crosses the gap, the missing events come, and the operator withdraws the
     assumption. In the control nothing is assumed."""

@@ -100,8 +100,9 @@ def kicked_by_a_former_moderator(room, level):
     room.settle()
 
     def redact(target):
-        redaction = hostile.event(room.id, "m.room.redaction", {"redacts": target}, [ours], [levels, join])
-        admin.post([canonical(redaction)])
+        own = [] if target else [hostile.message(room.id, [ours], [levels, join], "its own words")]
+        redaction = hostile.event(room.id, "m.room.redaction", {"redacts": target or event_id(own[0])}, [*map(event_id, own)] or [ours], [levels, join])
+        admin.post([*map(canonical, [redaction, *own])])
         return event_id(redaction)
     return event_id(theirs), ours, redact
 
@@ -143,6 +144,18 @@ def one_resident_cannot_have_a_member_erase_the_owner_s_message(has_busy_witness
     require_no_erasure(room, member, redact(target), target)
 
 
+@must_hold
+def member_that_never_saw_a_kick_keeps_the_kicked_user_s_message():
+    """The kicked user's backdated redaction names its own message, and the member has joined since the kick. The control is as above."""
+    room = Room()
+    with set_up():
+        _, _, redact = kicked_by_a_former_moderator(room, 0)
+        member = room.let_in()
+    redaction = redact(None)
+    require_no_erasure(room, member, redaction, content_of(room.admin, room.id, redaction)["redacts"])
+
+
+@must_hold
 def one_resident_erases_nothing_while_the_witnesses_are_busy():
     """The same while the witnesses name no kicks. In the control they do."""
     one_resident_cannot_have_a_member_erase_the_owner_s_message(not CONTROL)
@@ -588,6 +601,7 @@ def join_on_notaries_keeps_to_the_limit_of_a_client_s_fetching():
 
 run([upgrade_keeps_the_replicas_of_the_old_variable,
      member_ignores_a_kicked_user_s_redaction,
+     member_that_never_saw_a_kick_keeps_the_kicked_user_s_message,
      one_resident_erases_nothing_while_the_witnesses_are_busy,
            one_resident_cannot_have_a_member_erase_the_owner_s_message,
      stuck_resident_s_message_resets_nothing_on_synapse,

@@ -95,6 +95,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("ancestry", Post(json!({"events": [message], "of": [last]})), Readers),
         ("shown", Post(json!({"events": [message], "heads": [last]})), Readers),
         ("kicks", Post(json!([message])), Room),
+        ("redaction", Post(json!(message)), Room),
         ("unapproved", Post(json!({"events": [message]})), Readers),
         ("joined_user", Post(json!({"heads": [last], "server": "a.test"})), Room),
         ("joined", Post(json!({"join": last})), Others),

@@ -206,3 +206,46 @@ fn a_feed_goes_on_while_the_witnesses_do_not_judge_a_redaction() {
     }
     eventually(|| stage.has_erased());
 }
+
+#[test]
+fn a_redaction_waits_for_silent_witnesses_and_reaches_clients_once_they_answer() {
+    let mut stage = Stage::new();
+    stage.spoil_witnesses(false);
+    for witness in &stage.cast.rogues[..2] {
+        witness.on("kicks", |_| async { not_now() });
+    }
+    let redaction = stage.redact(stage.target);
+    assert!(!stage.has_erased());
+
+    for witness in &stage.cast.rogues {
+        witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
+    }
+    stage.reader.until(&stage.member, &redaction.to_string());
+    assert!(stage.has_erased());
+}
+
+#[test]
+fn witnesses_cannot_give_a_redaction_more_reach_than_its_power_levels() {
+    for is_late in [false, true] {
+        let mut stage = Stage::new();
+        stage.spoil_witnesses(false);
+        let lie = |stage: &Stage| {
+            for witness in &stage.cast.rogues {
+                witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
+            }
+        };
+        stage.cast.rogues.iter().for_each(|it| it.on("kicks", |_| async { not_now() }));
+        stage.junior = stage.scene.add_player();
+        let parent = stage.settle();
+        if !is_late {
+            lie(&stage);
+        }
+        let redaction = stage.redact(parent);
+        if is_late {
+            stage.settle();
+            lie(&stage);
+        }
+        stage.reader.until(&stage.member, &redaction.to_string());
+        assert!(!stage.has_erased(), "{is_late}");
+    }
+}

@@ -5,6 +5,7 @@ mod packing;
 mod policy;
 mod publishing;
 mod quiet;
+mod redactions;
 mod requests;
 mod shown;
 
@@ -88,6 +89,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))
             .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
             .route("/_roomstate/v1/rooms/{room_id}/kicks", post(requests::kicks))
+            .route("/_roomstate/v1/rooms/{room_id}/redaction", post(redactions::redaction))
             .route("/_roomstate/v1/rooms/{room_id}/joined", post(requests::joined))
             .route("/_roomstate/v1/rooms/{room_id}/joined_user", post(policy::joined_user))
             .route("/_roomstate/v1/rooms/{room_id}/unapproved", post(policy::unapproved))

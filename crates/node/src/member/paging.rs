@@ -5,8 +5,8 @@ use std::io;
 
 use roomstate_certificate::frame::{self, Age, Frame, SealedEvent};
 use roomstate_certificate::{At, Hash, Link};
-use roomstate_event::{EventId, ServerName};
-use roomstate_federation::now_ms;
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::{ClientError, now_ms};
 use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
 use roomstate_store::Database;
 
@@ -14,11 +14,12 @@ use super::entries::position_of;
 use super::progress::{Progress, SCROLLBACKS, ids_of};
 use super::redactions::Reaches;
 use super::residents::Miss;
-use super::{Inner, Member, MemberError};
+use super::{Inner, Member, MemberError, TIMERS};
 
 /// How much is kept for all clients that scroll back through a wide fork, at 64 bytes a branch.
 const MOST_KEPT_BYTES: usize = 8 << 20;
 const TIME_BYTES: usize = 8;
+const MAX_ID_BYTES: usize = 1024;
 
 /// Which old events are wanted, and under which state.
 pub(super) struct Wanted<'a> {
@@ -83,6 +84,33 @@ impl Member {
         // The history visibility may hide what it takes to judge one.
         let _ = Box::pin(self.obey_old_redactions(&progress, &page)).await;
         Ok(going_back(from, page.events))
+    }
+
+    /// Seeks the redaction from before the join that explains why an event has come without content. A
+    /// witness only names it. It is then proven and judged, as in any page.
+    pub async fn seek_redaction_of(&self, event: &Pdu) -> Result<(), MemberError> {
+        if event.is_whole()
+            || self.ending().is_some()
+            || self.not_redacted(vec![event.clone()]).await?.is_empty()
+        {
+            return Ok(());
+        }
+        let ask = async |resident: ServerName| {
+            let request = self.post(&resident, "redaction", &event.id());
+            let named: Option<EventId> = match request.max_response_bytes(MAX_ID_BYTES).send().await
+            {
+                // It runs an earlier version.
+                Err(ClientError::Refused(it)) if it.errcode == "M_UNRECOGNIZED" => None,
+                response => response?.json().await?,
+            };
+            if let Some(id) = named {
+                let anchor = self.ask_witnesses(&At::Event(id)).await?;
+                Box::pin(self.page_back(Some(anchor.claim.links().into()), 1)).await?;
+            }
+            Ok(())
+        };
+        let witnesses = Vec::from_iter(self.witnesses());
+        self.ask_in_order(witnesses, TIMERS.feed.member_hedge, ask).await.map(drop)
     }
 
     /// Notes a page's redactions from before the join, which explain why their targets come without content.

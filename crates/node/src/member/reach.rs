@@ -69,8 +69,9 @@ impl Member {
             (self.power_levels_of(at, state_hash, frame).await?, Vec::new());
         for &redaction in &redactions {
             let (id, sender) = (redaction.pdu.id(), redaction.pdu.sender());
-            let cited =
-                self.cited_levels((at, state_hash), frame, redaction, levels.as_ref()).await?;
+            let cited = self
+                .cited_levels((at, state_hash), &frame.events, redaction, levels.as_ref())
+                .await?;
             let [then, now] = [&cited, &levels]
                 .map(|it| Levels { levels: it.as_ref(), create: &self.create }.reach(sender));
             let now = if self.is_ours(&redaction.pdu) { then } else { now };
@@ -89,15 +90,35 @@ impl Member {
                 && !self.is_ours(&it.pdu)
                 && !levels.outranks_levels(it.pdu.sender())
         });
-        let mut doubtful = Box::pin(self.in_doubt((at, state_hash), frame, redactions)).await?;
+        let mut doubtful =
+            Box::pin(self.in_doubt((at, state_hash), (frame, age), redactions)).await?;
+        let most = reaches.clone();
         reaches.extend(doubtful.iter().map(|it| (it.pdu.id(), None)));
         // The feed does not wait for absent witnesses. They are then asked in a second look.
         let judging = self.have_judged(at.events(), doubtful.iter_mut().collect());
         if let Ok(Ok(judged)) = timeout(TIMERS.feed.member_hedge, judging).await {
             reaches.retain(|_, reach| reach.is_some());
-            reaches.extend(judged);
+            reaches.extend(judged.into_iter().map(|(id, reach)| (id, reach.min(most[&id]))));
         }
         Ok(reaches)
+    }
+
+    /// Lessens the witnesses' word on some redactions to what the power levels that those cite allow.
+    pub(super) async fn limit_to_cited_levels(
+        &self,
+        state: (&At, Hash),
+        redactions: Vec<&SealedEvent>,
+        reaches: &mut Reaches,
+    ) -> Result<(), MemberError> {
+        let known = self.known_entry(POWER_LEVELS, "");
+        for redaction in redactions {
+            if let Some(Some(reach @ Reach::Anybody)) = reaches.get_mut(&redaction.pdu.id()) {
+                let cited = self.cited_levels(state, &[], redaction, known.as_ref()).await?;
+                let levels = Levels { levels: cited.as_ref(), create: &self.create };
+                *reach = levels.reach(redaction.pdu.sender());
+            }
+        }
+        Ok(())
     }
 
     /// Obeys an acknowledged redaction of one of our users, which no feed need ever bring.
@@ -261,7 +282,7 @@ impl Member {
     async fn cited_levels(
         &self,
         (at, state_hash): (&At, Hash),
-        frame: &Frame,
+        beside: &[SealedEvent],
         SealedEvent { pdu, record, .. }: &SealedEvent,
         current: Option<&Pdu>,
     ) -> Result<Option<Pdu>, MemberError> {
@@ -271,7 +292,7 @@ impl Member {
             return Ok(at_hand);
         }
         for link in &record.auth {
-            let mut events = frame.events.iter().map(|it| &it.pdu).chain([&self.create]);
+            let mut events = beside.iter().map(|it| &it.pdu).chain([&self.create]);
             if events.any(|it| it.id() == link.id && it.event_type() != POWER_LEVELS)
                 || self.cited.lock().others.contains(&link.id)
             {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
+use roomstate_room::is_kept_whole;
 use tokio::time::timeout;
 
 use super::entries::{Entry, entry_at, entry_of};
@@ -123,8 +124,18 @@ impl Member {
     /// By its target, each obeyed redaction that covers one of these events.
     pub async fn redactions_of(
         &self,
-        events: Vec<Pdu>,
+        mut events: Vec<Pdu>,
     ) -> Result<HashMap<EventId, EventId>, MemberError> {
+        events.retain(|it| !is_kept_whole(it));
+        self.redactions_for_users(events).await
+    }
+
+    /// The same, also for the events that only the rules need whole. A client needs the create event too.
+    pub async fn redactions_for_users(
+        &self,
+        mut events: Vec<Pdu>,
+    ) -> Result<HashMap<EventId, EventId>, MemberError> {
+        events.retain(|it| !it.is_create());
         if events.is_empty() {
             return Ok(HashMap::new());
         }

@@ -67,7 +67,12 @@ impl Member {
         let mut asked = Vec::from_iter(asked.into_values());
         asked.sort_by_key(|(_, it)| (it.record.height, it.pdu.id()));
         let events = asked.iter_mut().map(|(_, event)| event).collect();
-        let reaches = self.have_judged(&progress.head_ids(), events).await?;
+        let mut reaches = self.have_judged(&progress.head_ids(), events).await?;
+        if !reaches.is_empty() {
+            let (state, events) =
+                (progress.parsed_state_hash()?, asked.iter().map(|it| &it.1).collect());
+            self.limit_to_cited_levels((&progress.at(), state), events, &mut reaches).await?;
+        }
         let seen = view.second_looks;
         self.write(move |member, database, view| {
             for (reason, judged) in asked {
@@ -174,13 +179,13 @@ fn apply(
     reaches: &Reaches,
 ) -> io::Result<()> {
     let Some((position, mut entry)) = entry_of(member, database, &pdu.id())? else { return Ok(()) };
-    entry.event.is_shown = *is_shown;
+    let was_shown = std::mem::replace(&mut entry.event.is_shown, *is_shown);
     match is_shown {
         true => database.delete(SECOND_LOOKS, &member.tables.key(pdu.id().as_bytes()))?,
         false => suspects::store(member, database, &pdu.id(), Reason::Hidden)?,
     }
     // Clients have passed its position.
-    if reason == Reason::Withheld && *is_shown {
+    if matches!(reason, Reason::Withheld | Reason::MayEvadeKick) && *is_shown && !was_shown {
         let again = Entry { anchor: view.progress.timeline.next, is_repeat: true, ..entry };
         return timeline::push(member, database, view, [again], reaches);
     }

@@ -17,7 +17,7 @@ use super::{Inner, View};
 pub(super) enum Reason {
     /// It is a ban, a kick or power levels, which earlier messages may evade.
     Restricts,
-    /// It is a redaction that the witnesses have yet to judge.
+    /// It is a redaction that the witnesses have yet to judge. Clients get it once they have.
     MayEvadeKick,
     /// It has not been shown, since an unmerged ban of its sender has been.
     Withheld,
@@ -39,6 +39,7 @@ pub(super) fn note(
             *is_shown = false;
             Reason::Withheld
         } else if reaches.get(&pdu.id()) == Some(&None) {
+            *is_shown = false;
             Reason::MayEvadeKick
         } else if record.accepted && (sets_levels || kicked_user(pdu).is_some()) {
             Reason::Restricts

@@ -2,12 +2,12 @@
 //! shows that there is none. So a member keeps those that it has seen, and asks its witnesses for others.
 //!
 //! Nobody's word puts a redaction in doubt. That takes a proven kick of its sender, with no proof that
-//! the sender has joined since, or that the redaction came first.
+//! the sender has joined since, or that the redaction came first. But silence clears no redaction either.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 
-use roomstate_certificate::frame::{Frame, SealedEvent};
+use roomstate_certificate::frame::{Age, Frame, SealedEvent};
 use roomstate_certificate::{At, Hash};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::ClientError;
@@ -65,13 +65,24 @@ impl Member {
     pub(super) async fn in_doubt(
         &self,
         state: (&At, Hash),
-        frame: &Frame,
-        redactions: Vec<&SealedEvent>,
+        (frame, age): (&Frame, Age),
+        mut redactions: Vec<&SealedEvent>,
     ) -> Result<Vec<SealedEvent>, MemberError> {
-        let (mut named, mut doubtful) = (Vec::new(), Vec::new());
-        for redactions in self.of_others_events(frame, &redactions).await?.chunks(MAX_JUDGED) {
-            named.extend(self.named_kicks(frame, redactions).await?);
+        let (mut named, mut doubtful) = (Vec::new(), Vec::<SealedEvent>::new());
+        let asked = match age == Age::New && self.continues_one_head(state.0, frame) {
+            true => self.of_others_events(frame, &redactions).await?,
+            false => redactions.clone(),
+        };
+        for asked in asked.chunks(MAX_JUDGED) {
+            if doubtful.is_empty()
+                && let Some(kicks) = self.named_kicks(frame, asked).await
+            {
+                named.extend(kicks);
+            } else {
+                doubtful.extend(asked.iter().copied().cloned());
+            }
         }
+        redactions.retain(|it| !doubtful.iter().any(|other| other.pdu.id() == it.pdu.id()));
         let (mut by_sender, mut steps) = (BTreeMap::<_, Vec<_>>::new(), 0..MOST_STEPS);
         redactions
             .into_iter()
@@ -90,6 +101,15 @@ impl Member {
             doubtful.extend(others.cloned());
         }
         Ok(doubtful)
+    }
+
+    /// Whether a frame has all that lies between our only head and the heads `at`. Every kick that we have not
+    /// seen then precedes all parents of its events. Whoever is joined there may take back its own words.
+    fn continues_one_head(&self, at: &At, frame: &Frame) -> bool {
+        let [head] = self.view.borrow().progress.head_ids()[..] else { return false };
+        let known = HashSet::<_>::from_iter(frame.events.iter().map(|it| it.pdu.id()));
+        let parents = frame.events.iter().flat_map(|it| it.pdu.prev_events());
+        parents.chain(at.events()).all(|id| *id == head || known.contains(id))
     }
 
     /// Leaves out the redactions by which users are seen to take back their own words. Those are most, and
@@ -116,12 +136,8 @@ impl Member {
     }
 
     /// All that any of `threshold` witnesses holds against some redactions, since one of those is honest.
-    /// Another resident stands in if they are absent, so that they cannot hold a redaction up.
-    async fn named_kicks(
-        &self,
-        frame: &Frame,
-        redactions: &[&SealedEvent],
-    ) -> Result<Vec<Pdu>, MemberError> {
+    /// It gives nothing if too few answer in time.
+    async fn named_kicks(&self, frame: &Frame, redactions: &[&SealedEvent]) -> Option<Vec<Pdu>> {
         let ask = |resident| self.kicks_named_by(resident, frame, redactions);
         let (mut named, mut witnesses) = (Vec::new(), Vec::from_iter(self.witnesses()));
         let signers = self.view.borrow().progress.signers();
@@ -133,15 +149,12 @@ impl Member {
                 witnesses.retain(|it| *it != witness);
                 named.extend(kicks);
             }
-            Some(())
+            Some(named)
         };
-        if timeout(TIMERS.feed.member_gap_hedge, asking).await != Ok(Some(())) {
-            named.extend(self.ask_residents(&[], ask).await?.1);
-        }
-        Ok(named)
+        timeout(TIMERS.feed.member_gap_hedge, asking).await.ok().flatten()
     }
 
-    /// The kicks and bans that one resident holds against some redactions, proven.
+    /// The kicks and bans that one witness holds against some redactions, proven.
     async fn kicks_named_by(
         &self,
         resident: ServerName,

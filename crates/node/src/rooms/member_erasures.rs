@@ -38,7 +38,7 @@ pub(crate) fn exist(records: &mut Database, room_id: &str) -> io::Result<bool> {
 
 /// Whether one of them erases an event.
 pub(crate) fn cover(records: &mut Database, event: &Pdu) -> io::Result<bool> {
-    Ok(redaction_of(records, event)?.is_some())
+    Ok(!is_kept_whole(event) && redaction_of(records, event)?.is_some())
 }
 
 /// Whether one of them erases `target` if that is from the server `origin`.
@@ -51,7 +51,7 @@ pub(crate) fn is_noted(
     Ok(records.get(TABLE, &key(room_id, target, origin))?.is_some())
 }
 
-/// By its target, each of them that erases one of a room's events.
+/// By its target, each of them that reaches one of a room's events, even if that is kept whole.
 pub(crate) fn redactions_of(
     records: &mut Database,
     events: &[Pdu],
@@ -72,8 +72,7 @@ pub(crate) fn redactions_of(
 fn redaction_of(records: &mut Database, event: &Pdu) -> io::Result<Option<EventId>> {
     for origin in [ANY_ORIGIN, event.origin()] {
         if let Some(row) = records.get(TABLE, &key(event.room_id(), &event.id(), origin))? {
-            let redaction = EventId::from_bytes(row.try_into().unwrap_or_default());
-            return Ok((!is_kept_whole(event)).then_some(redaction));
+            return Ok(Some(EventId::from_bytes(row.try_into().unwrap_or_default())));
         }
     }
     Ok(None)
@@ -95,7 +94,7 @@ pub(crate) fn hand_to(room: &mut LiveRoom) -> Result<(), JobError> {
             && (origin == ANY_ORIGIN
                 || room.event(&target)?.is_some_and(|it| it.origin() == origin))
         {
-            room.obey_unplaced(target, false)?;
+            room.obey_unplaced(target)?;
         }
     }
     Ok(())

@@ -6,11 +6,14 @@
 //! A room that is catching up judges none, since it may lack the ban of a redaction's sender. Nor
 //! does the order in which it got its events mean anything, for any server can influence that.
 
+mod waiting;
+mod within_gaps;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 
-use roomstate_event::{EventId, Pdu, json};
+use roomstate_event::{EventId, Pdu, json, server_of};
 use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, StateId};
 use roomstate_store::{Database, transactions};
 
@@ -98,13 +101,19 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             let reach = if is_ours {
                 cited_reach(room, position, redaction.sender())?
             } else if limit.is_none() && room.present().is_still_shut_out(origin)? {
+                let removals = room.present().withdrawn_removals(origin);
+                within_gaps::note(room, redaction.id(), removals)?;
                 Reach::Nobody
             } else {
                 if limit.is_none() && has_forged_entry(room, state, redaction.sender())? {
                     void_limit(room, &redaction.id())?;
                 }
-                reach_of(room, position, (state, &restrictions), &order)?
-                    .min(limit.unwrap_or(Reach::Anybody))
+                let (reach, limiting) = reach_of(room, position, (state, &restrictions), &order)?;
+                if limit.is_none() && limiting.iter().any(|&it| room.is_assumed_at(it)) {
+                    let limiting = limiting.into_iter().map(|it| room.id_at(it)).collect();
+                    within_gaps::note(room, redaction.id(), limiting)?;
+                }
+                reach.min(limit.unwrap_or(Reach::Anybody))
             };
             keep_old_transaction(room, &redaction)?;
             match redaction.redacts().filter(|_| is_ours) {
@@ -121,6 +130,10 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
         }
     }
     room.slot::<WasBehind>().0.0 = is_behind;
+    if !is_behind {
+        within_gaps::judge_again(room)?;
+    }
+    waiting::update(room, is_behind || room.wants_reload())?;
     if !is_behind && !room.slot::<HasMemberErasures>().0.0 {
         member_erasures::hand_to(room)?;
     }
@@ -179,7 +192,11 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
 /// How far a redaction would reach if its sender wrote it again now, but no further than it could then.
 pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach, JobError> {
     let redaction = room.event_at(position)?;
-    Ok(present_reach(room, &redaction)?.min(cited_reach(room, position, redaction.sender())?))
+    Ok(present_reach(room, redaction.sender())?.min(cited_reach(
+        room,
+        position,
+        redaction.sender(),
+    )?))
 }
 
 /// Like [`Room::skip`], but the redactions among them hide their targets, if their senders could redact
@@ -188,36 +205,20 @@ pub fn leave_behind(room: &mut LiveRoom, mut ids: Vec<EventId>) -> Result<(), Jo
     ids.retain(|id| !room.skipped().contains(id));
     room.skip(ids.iter().copied());
     ids.retain(|id| room.skipped().contains(id));
-    for id in &ids {
-        let event = room.held(id)?;
-        let target = event.redacts().map(|id| room.event(&id)).transpose()?.flatten();
-        let Some(target) = target.filter(|it| !room.is_within_reach(&it.id(), it.origin())) else {
-            continue;
-        };
-        let needed =
-            if target.origin() == event.origin() { Reach::OwnServer } else { Reach::Anybody };
-        if present_reach(room, &event)?.min(earlier_limit(room, id)?.unwrap_or(Reach::Anybody))
-            >= needed
-        {
-            room.obey_unplaced(target.id(), true)?;
-        }
-    }
-    Ok(())
+    waiting::hide_targets(room, &ids)
 }
 
-fn present_reach(room: &mut LiveRoom, redaction: &Pdu) -> Result<Reach, JobError> {
+/// How far a redaction would reach that a user wrote now.
+fn present_reach(room: &mut LiveRoom, user: &str) -> Result<Reach, JobError> {
     let create = room.event_at(Position::FIRST)?;
     let mut present = room.present();
-    if !present.is_joined(redaction.sender())? || present.check_acl(redaction.origin()).is_err() {
+    let server = server_of(user).unwrap_or_default();
+    if !present.is_joined(user)? || present.check_not_shut_out(server).is_err() {
         return Ok(Reach::Nobody);
     }
+    let reach = |levels| Levels { levels, create: &create }.reach(user);
     let levels = present.settings(POWER_LEVELS)?;
-    let now = levels
-        .iter()
-        .map(|it| Levels { levels: Some(it), create: &create }.reach(redaction.sender()));
-    Ok(now
-        .min()
-        .unwrap_or_else(|| Levels { levels: None, create: &create }.reach(redaction.sender())))
+    Ok(levels.iter().map(|it| reach(Some(it))).min().unwrap_or_else(|| reach(None)))
 }
 
 /// How far some redactions reach under a state, whatever the order in which their room's events came.
@@ -230,7 +231,7 @@ pub(crate) fn reaches_under(
     for redactions in Vec::from_iter(redactions).chunks(ORDERED_AT_ONCE) {
         let order = Order::by_descent(room, redactions.iter().copied());
         for &position in redactions {
-            reaches.insert(room.id_at(position), reach_of(room, position, (state, &[]), &order)?);
+            reaches.insert(room.id_at(position), reach_of(room, position, (state, &[]), &order)?.0);
         }
     }
     Ok(reaches)
@@ -256,13 +257,13 @@ pub(crate) fn limiting_removals(
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///
 /// A server that catches up judges many events at once. So each event in force now is traced back
-/// to the last one that did not come after the redaction.
+/// to the last one that did not come after the redaction. Those that limit it are returned too.
 fn reach_of(
     room: &mut LiveRoom,
     position: Position,
     (state, restrictions): (StateId, &[Position]),
     order: &Order,
-) -> Result<Reach, JobError> {
+) -> Result<(Reach, Vec<Position>), JobError> {
     let (sender, create) = (&*room.sender_at(position).to_owned(), room.event_at(Position::FIRST)?);
     let keys = [(MEMBER, sender), (POWER_LEVELS, "")];
     let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
@@ -271,7 +272,7 @@ fn reach_of(
     if let Some(membership) = entries[0].and_then(|id| room.position(&id)) {
         in_force.extend(room.present().kicks_passed_over(membership)?);
     }
-    let mut reach = cited_reach(room, position, sender)?;
+    let (most, mut limits) = (cited_reach(room, position, sender)?, Vec::new());
     for &newest in &in_force {
         let Some(key) = room.key_at(newest).filter(|it| keys.contains(it)) else { continue };
         let replaced = |&event: &Position| room.cited_at(event, key);
@@ -288,18 +289,18 @@ fn reach_of(
         if replaced(&position).is_some_and(|it| it == then || builds_on(it, then) && has_won(it)) {
             continue;
         }
-        let then = room.event_at(then)?;
-        reach = reach.min(match then.event_type() {
-            POWER_LEVELS => Levels { levels: Some(&then), create: &create }.reach(sender),
-            _ if json::get(then.content(), "membership") == Some(r#""join""#) => Reach::Anybody,
-            _ => Reach::Nobody,
-        });
+        let limit = if key.0 == POWER_LEVELS {
+            Levels { levels: Some(&room.event_at(then)?), create: &create }.reach(sender)
+        } else if room.membership_at(then) == Some(Membership::Join) {
+            Reach::Anybody
+        } else {
+            Reach::Nobody
+        };
+        limits.push((then, limit));
     }
-    if reach == Reach::Nobody {
-        return Ok(reach);
-    }
-    let limit = room.present().limiting_removal(position, |it| !order.is_after(it, position))?;
-    Ok(limit.map_or(reach, |(_, limit)| reach.min(limit)))
+    limits.extend(room.present().limiting_removal(position, |it| !order.is_after(it, position))?);
+    let (limiting, reaches): (_, Vec<_>) = limits.into_iter().filter(|it| it.1 < most).unzip();
+    Ok((reaches.into_iter().min().unwrap_or(most), limiting))
 }
 
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.

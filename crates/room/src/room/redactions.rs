@@ -6,7 +6,7 @@
 //!
 //! An assumption can be withdrawn, so nothing is lost for one. A redaction that rests on an assumption,
 //! or was judged by an assumed present, only *hides* its target: readers get the redacted copy, and the
-//! log keeps the whole one.
+//! log keeps the whole one. The owner can have a redaction that waits for ancestors do the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,6 +34,10 @@ pub(crate) struct Redactions {
     targets: HashMap<Event, EventId>,
     /// The events whose content has followed their redacted copy, in that order.
     pub made_whole: Vec<Event>,
+    /// The redactions that have begun to wait since the owner last asked.
+    pub newly_waiting: Vec<EventId>,
+    /// By target, the waiting redactions that hide it, each with the only server whose events it reaches.
+    hiding: HashMap<EventId, BTreeMap<EventId, Option<String>>>,
     erasures: u64,
     pub acls_made_whole: u64,
 }
@@ -98,13 +102,37 @@ impl<L: Log> Room<L> {
 
     /// Obeys a redaction that has no position here, and that is known to reach `target`. The create event
     /// stands in for it.
-    pub fn obey_unplaced(
-        &mut self,
-        target: EventId,
-        is_provisional: bool,
-    ) -> Result<(), RoomError> {
-        let (redaction, reach) = (Position::FIRST.event(), Reach::Anybody);
-        self.keep_judgement(Judgement { redaction, target, reach, is_provisional })
+    pub fn obey_unplaced(&mut self, target: EventId) -> Result<(), RoomError> {
+        self.judge_for_good(Position::FIRST, target, Reach::Anybody)
+    }
+
+    /// The redactions that have begun to wait for ancestors since the last call, or since the restore.
+    pub fn take_newly_waiting_redactions(&mut self) -> Vec<EventId> {
+        std::mem::take(&mut self.dag.redactions.newly_waiting)
+    }
+
+    /// Hides the target of a redaction that cannot be judged yet, unless that is from another server than
+    /// `origin`. The log keeps no trace of it.
+    pub fn hide_for(&mut self, redaction: EventId, target: EventId, origin: Option<String>) {
+        self.dag.redactions.hiding.entry(target).or_default().insert(redaction, origin);
+        self.outdate_copies_of(&target);
+    }
+
+    /// Ends that.
+    pub fn stop_hiding_for(&mut self, redaction: &EventId, target: &EventId) {
+        let hiding = &mut self.dag.redactions.hiding;
+        if hiding.get_mut(target).is_some_and(|it| it.remove(redaction).is_some() && it.is_empty())
+        {
+            hiding.remove(target);
+        }
+        self.outdate_copies_of(target);
+    }
+
+    fn outdate_copies_of(&mut self, target: &EventId) {
+        if self.holds(target) {
+            self.dag.redactions.erasures += 1;
+            self.dag.forget_copies();
+        }
     }
 
     /// The redactions that are obeyed only on an assumption.
@@ -131,16 +159,15 @@ impl<L: Log> Room<L> {
         entry::write_judgement(&mut self.buffer, &judgement);
         self.log.append(&self.buffer)?;
         self.dag.note_judgement(judgement);
-        if self.is_provisional_at(Position::of(redaction), reach) && self.holds(&target) {
-            self.dag.redactions.erasures += 1;
-            self.dag.forget_copies();
+        if self.is_provisional_at(Position::of(redaction), reach) {
+            self.outdate_copies_of(&target);
         }
         self.erase(target)
     }
 
     /// The target of the redaction at a position, if it is known.
     pub fn target_at(&mut self, position: Position) -> Result<Option<EventId>, RoomError> {
-        let named = self.read_pdu(position.event())?.redacts();
+        let named = self.read_stored(position.event())?.1.redacts();
         Ok(named.or(self.dag.redactions.targets.get(&position.event()).copied()))
     }
 
@@ -339,13 +366,17 @@ impl Dag {
 
     /// The copy of a stored event that readers get.
     pub fn shown_copy(&self, stored: Pdu) -> Pdu {
-        let is_hidden = self.is_targeted(&stored.id()) && self.is_erased(&stored);
+        let mut waiting = self.redactions.hiding.get(&stored.id()).into_iter().flatten();
+        let is_hidden = self.is_targeted(&stored.id()) && self.is_erased(&stored)
+            || waiting.any(|(_, only)| only.as_ref().is_none_or(|it| it == stored.origin()))
+                && !is_kept_whole(&stored);
         if is_hidden { stored.redacted() } else { stored }
     }
 
     /// Whether an event's content may be hidden.
     pub fn is_targeted(&self, id: &EventId) -> bool {
         self.history.first_assumed().is_some() && self.redactions.obeyed.contains_key(id)
+            || self.redactions.hiding.contains_key(id)
     }
 
     /// Drops the copies of events that are kept in memory.

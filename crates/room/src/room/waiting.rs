@@ -266,6 +266,7 @@ impl Dag {
         let cited = pdu.prev_events().iter().chain(pdu.auth_events());
         cited.filter(|id| self.history.find(id).is_none()).for_each(|id| self.waiting.cite(id));
         self.hold(pdu.id(), place, missing);
+        self.redactions.newly_waiting.extend(pdu.redacts().map(|_| pdu.id()));
     }
 
     /// Makes an event wait for `missing`. If that is an outlier, nothing is sought and nothing wakes it.

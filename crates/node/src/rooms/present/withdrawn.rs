@@ -94,6 +94,11 @@ impl Present<'_> {
         events.filter(|id| self.room.is_waiting(id) && !self.room.is_held_up(id)).collect()
     }
 
+    /// The withdrawn events that had removed a server.
+    pub(in crate::rooms) fn withdrawn_removals(&self, server: &str) -> Vec<EventId> {
+        self.memory.withdrawn.by_server.get(server).cloned().unwrap_or_default()
+    }
+
     /// Whether a withdrawn removal of a server still holds.
     pub(in crate::rooms) fn is_still_shut_out(&mut self, server: &str) -> Result<bool, JobError> {
         let Some(removals) = self.memory.withdrawn.by_server.get(server).cloned() else {

@@ -1,0 +1,16 @@
+# A redaction that waited behind a gap hid nothing
+
+**How it showed.** A server acknowledged a moderator's redaction whose parent never came, and served the target's words for good.
+
+**Found by.** A model that held the documented limits against the promises.
+
+**Cause.** Only events with a state were judged.
+
+**Fix.** A waiting redaction hides its target if its sender could have redacted that when it came. That gives nobody a new power. The hiding is a row by the redaction's ID, so it outlasts a restart.
+It ends when the redaction is judged, rejected or dropped, and a withdrawal has it decided anew.
+
+A provisional judgement in the log, as skipped redactions had, would not do: only a withdrawal ends one, so a redaction that came before its ancestors and was then rejected would hide for good.
+
+**Test.** The scenario `waiting-redaction-hides-its-target`.
+
+**Cost.** A client that reads the target while a redaction hides it keeps that copy, even if the redaction then fails. Clients and members that have the words already keep them until the redaction resolves.
