@@ -6,10 +6,32 @@
 
 **Cause.** A stuck resident offered no parents to others, but still used them itself. [We had chosen that](../old-parents.md), so that nobody could silence it.
 
-**Fix.** No event is made or saved while a server that the operator chose has shown events that do not resolve here. A send first waits up to five seconds for them. One table in `crates/node/src/rooms/outdated.rs` says which doubt stops which act. A leave or a ban on old parents does the same harm, so neither is exempt.
+**Fix.** No event is made or saved while a server that the operator chose has shown events that do not resolve here. A send first waits up to five seconds for them. One table in `crates/node/src/rooms/outdated/` says which doubt stops which act. A leave or a ban on old parents does the same harm, so neither is exempt.
 
 **Test.** The scenario `stuck-resident-s-message-resets-nothing-on-synapse` in `tools/known-issues`. `stuck::a_resident_makes_no_event_of_any_kind_until_it_has_what_its_matrix_contact_has_sent`.
 
 **Cost.** Whoever can make the chosen server build on a gap, which any member can, stops our users' sends in that room until the operator names it in `assume.from`.
 
-**Still open.** In a room that Synapse has joined through us, nobody is chosen, and the message still lifts the ban: `message-resets-nothing-on-a-synapse-that-joined-through-us`. Citing only Synapse's forward extremities would keep the ban, but nobody here could judge that event.
+## Beside a server that nobody chose
+
+That fix left out a Synapse that had joined through us, since its word must not silence us.
+
+**Fix.** A fork undoes a ban only if its sender has lost the power since. The event that took the power is signed by somebody above moderators, and our own state says who those are. So events and templates
+stop while such a *demotion* waits. Every later event cites new power levels, but none need cite a moderator's kick, so after a purge the demotions are sought in that server's state. They go through the door, and nothing is assumed.
+Likewise a refusal of all our users counts from a server that had the power to shut us out.
+
+| Option | Why not |
+|---|---|
+| Cite only Synapse's forward extremities | Nobody here could judge that event |
+| Choose other old parents | Any event from before the gap puts the ban in conflict |
+| Treat every administrator's server as chosen | Any member can make it build on a gap, and would silence us with that |
+| Send the ban again afterwards | We cannot see it, and our users may lack the power |
+
+None of those was built.
+
+**Test.** The scenarios `message-resets-nothing-on-a-synapse-that-joined-through-us` and those of `tools/known-issues/unchosen_servers.py`.
+
+**Cost.** Any change of the power levels behind a gap stops our users' sends, even a promotion. A hostile administrator can do that on purpose, until one of our users demotes it or the operator runs `accept-loss`, and can delay each send by five seconds.
+
+**Still open.** If no demotion waits, an event is acknowledged. Synapse drops it if it has purged its parents, and gets it only once the gap is crossed: `message-behind-a-purged-gap-arrives-or-is-refused`.
+Any follower can claim to lack our events, so a refusal for that would let it silence us.

@@ -168,6 +168,7 @@ def stuck_resident_s_message_resets_nothing_on_synapse():
     require_ban_to_outlast_a_message(is_chosen=True)
 
 
+@must_hold
 def message_resets_nothing_on_a_synapse_that_joined_through_us():
     """The same in a room of the resident's, where its operator has chosen no server."""
     require_ban_to_outlast_a_message(is_chosen=False)

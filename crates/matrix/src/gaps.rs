@@ -9,11 +9,11 @@ use roomstate_node::sync::waiter_known_to;
 use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
+use roomstate_room::Inserted;
 use tokio::time::Instant;
 
-use super::Matrix;
-use super::RemoteHistory;
 use super::backfill::{Backfill, ancestry};
+use super::{Matrix, RemoteHistory, hidden_demotions};
 
 /// Held while a room's long gap is being filled.
 #[derive(Default)]
@@ -48,6 +48,10 @@ pub async fn fetch_missing(
     let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
     if !redacted.is_empty() {
         fetch_whole(&matrix, &room, &holder, redacted).await;
+    }
+    let is_new = |it| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
+    if !outcomes.iter().flatten().any(|saved| is_new(saved.inserted)) {
+        room.spawn(hidden_demotions::fetch(matrix.clone(), room.clone(), holder.clone()));
     }
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
     if is_full && (matrix.is_follower(&room, &holder) || took_our_join(&room, &holder).await) {

@@ -9,8 +9,8 @@ use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
 use super::own_events::{first_missed, known_extremities, stranded, unknown_settings};
-use super::state::{fetch_one, fetch_state, is_passing};
 use crate::outbox::queue::{unconfirmed_entries, unshown};
+use crate::remote_state::{fetch_one, fetch_state, is_passing};
 use crate::{Matrix, RemoteHistory};
 
 /// After so many cuts with an event at which the source has no state, its extremities are the cut.

@@ -5,7 +5,6 @@
 
 mod crossing;
 mod own_events;
-mod state;
 
 use std::time::Duration;
 
@@ -22,15 +21,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::crossing::{cross, merge_undelivered};
 pub use self::own_events::stranded_beside;
-use self::state::is_passing;
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
 use super::outbox::queue::unconfirmed_entries;
+use super::remote_state::{REST_FACTOR, is_passing};
 use super::{Matrix, RemoteHistory};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// After crossing a gap, a room rests this many times as long as that took. Any member can make gaps.
-const REST_FACTOR: u32 = 10;
 /// A key is waited for this many times as long as an event, since its own server may have to time out first.
 const KEY_PATIENCE_FACTOR: u32 = 3;
 

@@ -7,9 +7,9 @@ use roomstate_node::rooms::restricts;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::{Position, SERVER_ACL};
 
-use super::state::fetch_one;
 use crate::RemoteHistory;
 use crate::outbox::queue::{unconfirmed_entries, was_owed_at_withdrawal};
+use crate::remote_state::fetch_one;
 
 /// Restrictions that cite no earlier one of their type, so that nothing shows what they have replaced.
 const UNCHAINED: [&str; 2] = ["m.room.join_rules", SERVER_ACL];

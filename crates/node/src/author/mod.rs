@@ -422,8 +422,8 @@ fn save_once(
 /// The event for a draft. The rules let a user who is not joined join, knock or decline an invite, also in
 /// a copy of the room that nobody reads any more.
 fn unsigned_event(room: &mut LiveRoom, draft: Draft) -> Result<Pdu, JobError> {
-    let event = room.present().draft(draft)?;
-    require_current(room, Act::Send)?;
+    let event = room.present().draft(draft.clone())?;
+    require_current(room, Act::Send(&draft))?;
     if event.event_type() == "m.room.member"
         && !remaining_without_us(room)?.is_empty()
         && !room.present().is_joined(event.sender())?
@@ -451,7 +451,7 @@ fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Resul
 
 fn admit(room: &mut LiveRoom, event: Pdu) -> Result<Pdu, JobError> {
     if room.position(&event.id()).is_none() {
-        require_current(room, Act::SaveOwn)?;
+        require_current(room, Act::SaveOwn(&draft_of(&event)))?;
     }
     Delivery::new(Source::Operator).admit(room, Verified::own(event.clone()))??;
     Ok(event)
@@ -467,7 +467,7 @@ pub fn already_sent(
 ) -> Result<Option<Pdu>, JobError> {
     let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
-    require_current(room, Act::Send)?;
+    require_current(room, Act::Send(draft))?;
     let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let event = room.held(&id)?;

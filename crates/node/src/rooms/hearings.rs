@@ -89,7 +89,7 @@ impl Hearings {
         self.entry(room_id, |it| it.awaits_witnesses = awaits);
     }
 
-    pub(super) fn has_asked_followers(&self, room_id: &RoomId) -> bool {
+    pub(crate) fn has_asked_followers(&self, room_id: &RoomId) -> bool {
         self.entry(room_id, |it| it.has_asked_followers)
     }
 

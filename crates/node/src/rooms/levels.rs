@@ -137,11 +137,17 @@ impl<Content: Readable> Levels<'_, Content> {
             || settings.iter().any(|it| self.lets_set(user, it))
     }
 
+    /// Whether a joined user stands above moderators: it may set the power levels or the ACL, or has more than a ban takes.
+    pub fn lets_demote(&self, user: &str) -> bool {
+        self.level_of(user) > self.named("ban").unwrap_or(DEFAULT_BAN_LEVEL.into())
+            || ["m.room.power_levels", "m.room.server_acl"].iter().any(|it| self.lets_set(user, it))
+    }
+
     pub(super) fn has(&self, user: &str, level: Power) -> bool {
         self.level_of(user) >= level || self.outranks_levels(user)
     }
 
-    fn level_of(&self, user: &str) -> Power {
+    pub(super) fn level_of(&self, user: &str) -> Power {
         self.listed("users", user).or(self.named("users_default")).unwrap_or(0.into())
     }
 

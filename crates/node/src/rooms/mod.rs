@@ -79,8 +79,10 @@ pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::noting_residents::{is_resident, note_residents, renew_residents};
-pub use self::outdated::{Act, Sign, note_sign, require_current, until_current};
-pub(crate) use self::outdated::{last_own_join, restore_lead};
+pub use self::outdated::{
+    Act, Sign, demotions_among, may_hide_demotion, note_sign, require_current,
+};
+pub(crate) use self::outdated::{demoting_servers, last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_kept_by_resolution, is_out};
 pub use self::own_place::{
@@ -94,7 +96,7 @@ pub use self::present::{
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
 pub(crate) use self::stuck::Lacked;
 pub use self::stuck::{is_stuck, require_not_stuck};
-pub use self::template_jobs::run_unless_stuck;
+pub use self::template_jobs::{run_unless_stuck, until_current};
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 

@@ -20,7 +20,8 @@ use super::room::RoomSync;
 use super::{Syncing, TIMERS};
 use crate::errors::MAY_HAVE_LOST;
 use crate::rooms::{
-    Context, Lacked, MAX_NAMED, Sign, last_own_join, note_sign, restore_lead, whom_to_ask,
+    Context, Lacked, MAX_NAMED, Sign, demoting_servers, last_own_join, note_sign, restore_lead,
+    whom_to_ask,
 };
 use crate::{JobError, LiveRoom, Priority};
 
@@ -34,8 +35,8 @@ const USERS_TRIED: usize = 16;
 struct Questions {
     residents: Vec<ServerName>,
     followers: Vec<ServerName>,
-    /// Those of the followers that the operator chose.
-    chosen: Vec<ServerName>,
+    /// Those of the followers whose first answer a send waits for.
+    awaited: Vec<ServerName>,
     /// Joined users of ours, without which a follower tells us nothing.
     users: Vec<String>,
     /// The newest join of any of our users.
@@ -58,7 +59,7 @@ pub(super) async fn keep_hearing(syncing: Syncing, sync: Arc<RoomSync>) {
             }
         }
         let next_look = Instant::now() + Hearing::pace(&TIMERS);
-        for name in questions.chosen {
+        for name in questions.awaited {
             if let Some(task) = asking.get_mut(&name) {
                 let _ = timeout_at(next_look, task).await;
             }
@@ -112,14 +113,32 @@ fn choose(
     chosen.iter().try_for_each(|name| look_for_gap(room, name))?;
     let drawn = all_followers.choose_multiple(&mut rand::rng(), DRAWN).chain(chosen);
     let known = drawn.map(|name| (name.clone(), true)).chain(residents.map(|it| (it, false)));
-    let names = whom_to_ask(room, &Vec::from_iter(known))?.into_iter();
+    let mut names = whom_to_ask(room, &Vec::from_iter(known))?;
+    let demoting = demoting_followers(room, &all_followers)?;
+    names.retain(|name| !demoting.contains(name));
+    let names = demoting.iter().cloned().chain(names);
     let (followers, residents) = names.partition::<Vec<_>, _>(|it| all_followers.contains(it));
     let (users, last_join) = match followers.is_empty() {
         true => Default::default(),
         false => (users_to_ask_for(room)?, last_own_join(room)?),
     };
-    let chosen = followers.iter().filter(|it| room.choice_of(it).is_chosen()).cloned().collect();
-    Ok(Questions { residents, followers, chosen, users, last_join })
+    let is_awaited = |it: &&ServerName| room.choice_of(it).is_chosen() || demoting.contains(it);
+    let awaited = followers.iter().filter(is_awaited).cloned().collect();
+    Ok(Questions { residents, followers, awaited, users, last_join })
+}
+
+/// After a start: some followers that nobody chose, and that may have demoted a moderator meanwhile.
+fn demoting_followers(
+    room: &mut LiveRoom,
+    followers: &[ServerName],
+) -> Result<Vec<ServerName>, JobError> {
+    if followers.is_empty() || room.context.hearings.has_asked_followers(room.room_id()) {
+        return Ok(Vec::new());
+    }
+    let mut names = Vec::from_iter(demoting_servers(room)?);
+    names.retain(|name| followers.contains(name) && !room.choice_of(name).is_chosen());
+    names.iter().try_for_each(|name| restore_lead(room, name))?;
+    Ok(names.choose_multiple(&mut rand::rng(), DRAWN).cloned().collect())
 }
 
 /// A follower has built on events that we cannot take, if the same ones still wait at the next look.

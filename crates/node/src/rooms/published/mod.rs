@@ -24,6 +24,7 @@ pub(crate) use self::statements::note_question;
 use self::statements::{Questions, Statements};
 use self::templates::{Requests, Templates};
 pub(crate) use self::templates::{kept_statements, note_template};
+use super::outdated::{Act, require_current};
 use super::own_place::is_out;
 use super::stuck::{is_stuck, may_be_stuck};
 use super::{Joiner, LiveRoom};
@@ -126,6 +127,7 @@ impl Basis {
             || room.require_may_witness().is_err()
             || is_stuck(room)?
             || may_be_stuck(room)?
+            || require_current(room, Act::OfferParents).is_err()
             || is_out(room)?
         {
             return Ok(None);

@@ -1,4 +1,4 @@
-//! Fetching a source's state before an event, with the events of it that the room lacks.
+//! Fetching another server's state before an event, with the events of it that the room lacks.
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::ClientError;
@@ -8,6 +8,8 @@ use roomstate_room::assumed::Unchecked;
 
 use crate::RemoteHistory;
 
+/// After its work on a gap, a room rests this many times as long as that took. Any member can make gaps.
+pub(super) const REST_FACTOR: u32 = 10;
 /// Up to so many events are fetched one by one. Matrix has no request for a part of a state.
 const MAX_FETCHED_SINGLY: usize = 64;
 /// A state without its entry of such a type would let in or show more than the real one.

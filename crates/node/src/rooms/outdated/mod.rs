@@ -3,24 +3,27 @@
 //!
 //! An event on old parents makes every other server merge, which can lift a ban that has come since.
 
+mod demotions;
+
 use std::collections::BTreeSet;
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
-use tokio::time::{Instant, sleep};
+use roomstate_room::{Position, SERVER_ACL};
 
+pub(crate) use self::demotions::demoting_servers;
+pub use self::demotions::demotions_among;
+use super::LiveRoom;
 use super::claim::has_power;
 use super::hearings::Lead;
+use super::levels::Levels;
 use super::live::door::{is_in_room, is_removed_behind_gap};
 use super::live::untaken::MAX_NAMED;
 use super::stuck::{is_asking, is_stuck};
-use super::{LiveRoom, Priority, RoomHandle};
-use crate::JobError;
+use crate::{Draft, JobError};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// How often a waiting request looks at its room, at most.
-const MAX_LOOKS: u32 = 100;
 /// Of how many servers that the operator has not chosen a lead is kept.
 const MAX_LEADS: usize = 64;
 /// Beyond so many waiting events, any of them may be the one that matters.
@@ -30,9 +33,11 @@ const MAX_READ: usize = 4096;
 #[derive(Clone, Copy, Debug)]
 pub enum Act<'a> {
     /// Making an event for one of our users, or saying that none is needed.
-    Send,
+    Send(&'a Draft),
     /// Saving any event that this server has signed, be it a dummy event or one that the operator forces.
-    SaveOwn,
+    SaveOwn(&'a Draft),
+    /// Giving the parents for another server's event.
+    OfferParents,
     /// Saying whether a user is joined, for a join of a restricted room.
     VouchFor(&'a str),
 }
@@ -57,7 +62,10 @@ pub enum Sign {
 enum Doubt {
     RemovalWaits,
     ChosenIsAhead,
-    ChosenRefuses,
+    /// A server is ahead, and a demotion waits that its signer has the power for.
+    DemotionWaits,
+    /// All our users are refused by a server that is chosen, or that could have shut us out.
+    Refused,
     Stuck,
     Withdrawn,
     /// A server that could have ended the user's membership has events that have not resolved.
@@ -65,15 +73,23 @@ enum Doubt {
 }
 
 impl Act<'_> {
-    /// A server that nobody chose must be unable to silence us, so its events stop no send.
+    /// A server that nobody chose must be unable to silence us, so its word stops no send. Only a power does that
+    /// the present state gives.
     fn stopped_by(self) -> &'static [Doubt] {
         use Doubt::*;
         match self {
-            Self::SaveOwn => &[ChosenIsAhead],
-            Self::Send => &[RemovalWaits, ChosenIsAhead, ChosenRefuses],
-            Self::VouchFor(_) => {
-                &[RemovalWaits, ChosenIsAhead, ChosenRefuses, Stuck, Withdrawn, UserMayBeOut]
-            }
+            Self::OfferParents => &[DemotionWaits],
+            Self::SaveOwn(_) => &[ChosenIsAhead, DemotionWaits],
+            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, Refused],
+            Self::VouchFor(_) => &[
+                RemovalWaits,
+                ChosenIsAhead,
+                DemotionWaits,
+                Refused,
+                Stuck,
+                Withdrawn,
+                UserMayBeOut,
+            ],
         }
     }
 }
@@ -88,21 +104,39 @@ pub fn require_current(room: &mut LiveRoom, act: Act) -> Result<(), JobError> {
     Ok(())
 }
 
-/// Waits for some seconds at most, while what a chosen server has shown, or is about to, may yet resolve.
-pub async fn until_current(room: &RoomHandle) {
-    let (began, patience) = (Instant::now(), TIMERS.sync.posted_patience);
-    let (hearings, room_id) = (&room.context().hearings, room.room_id());
-    if hearings.has_asked_followers(room_id) && hearings.with_leads(room_id, |it| it.is_empty()) {
-        return;
+/// Whether what a server has shown, or is about to, may yet resolve or stop a send.
+pub(super) fn may_change(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let new = server_with(room, |room, it, lead| Ok(is_new(lead) && is_chosen(room, it)))?;
+    Ok(is_asking(room) || new.is_some() || may_show_demotion(room)?)
+}
+
+/// Whether the next few seconds may bring a waiting demotion to light, or resolve one.
+fn may_show_demotion(room: &mut LiveRoom) -> Result<bool, JobError> {
+    if room.require_serving().is_err() {
+        return Ok(false);
     }
-    let may_change = move |room: &mut LiveRoom| {
-        let new = chosen_with(room, |_, lead| Ok(now().since(lead.since) < patience))?;
-        Ok(is_asking(room) || new.is_some())
+    let demoting = demoting_servers(room)?;
+    let may_show = |room: &mut LiveRoom, server: &ServerName, lead: &Lead| {
+        Ok(is_new(lead) && (demoting.contains(server) || !demotions::signers(room)?.is_empty()))
     };
-    while began.elapsed() < patience && room.run(Priority::Live, may_change).await.unwrap_or(false)
-    {
-        sleep(patience / MAX_LOOKS).await;
-    }
+    Ok(!demoting.is_empty()
+        && (!room.context.hearings.has_asked_followers(room.room_id())
+            || server_with(room, may_show)?.is_some()))
+}
+
+/// The newest waiting event that a server has shown, if the state before it is worth a search for demotions.
+pub fn may_hide_demotion(
+    room: &mut LiveRoom,
+    server: &ServerName,
+) -> Result<Option<EventId>, JobError> {
+    let ids = leads(room).into_iter().filter(|it| it.0 == *server).flat_map(|it| it.1.ids);
+    let newest = ids.rev().find(|id| room.is_waiting(id));
+    let is_worth_it = newest.is_some()
+        && room.require_serving().is_ok()
+        && !is_chosen(room, server)
+        && demotions::may_be_uncited(room)?
+        && demoting_servers(room)?.contains(server);
+    Ok(newest.filter(|_| is_worth_it))
 }
 
 /// Records what a server has shown.
@@ -112,7 +146,8 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     let has_place = earlier.is_some()
         || room.choice_of(server).is_chosen()
         || is_chosen(room, server)
-        || all.len() < MAX_LEADS && is_in_room(room, server)?;
+        || is_in_room(room, server)?
+            && (all.len() < MAX_LEADS || demoting_servers(room)?.contains(server));
     let new = Lead {
         ids: Vec::new(),
         refused_join: None,
@@ -154,11 +189,18 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
 
 /// Takes up a gap that a server had shown before the start, since that may be down now.
 pub(crate) fn restore_lead(room: &mut LiveRoom, server: &ServerName) -> Result<(), JobError> {
-    let gap = room.untaken.gaps(&room.room).find(|it| it.0 == *server);
-    match gap.filter(|_| !room.context.hearings.has_asked_followers(room.room_id())) {
-        Some((_, ids)) => note_sign(room, server, Sign::StoredGap(ids)),
-        None => Ok(()),
+    if room.context.hearings.has_asked_followers(room.room_id()) {
+        return Ok(());
     }
+    let ids = match room.choice_of(server).is_chosen() {
+        true => room.untaken.gaps(&room.room).find(|it| it.0 == *server).map(|it| it.1),
+        false if is_chosen(room, server) => None,
+        false => {
+            let is_theirs = |id: &_| room.is_waiting_from(id, server) && is_unresolved(room, id);
+            Some(room.waiting().filter(is_theirs).take(MAX_NAMED).collect())
+        }
+    };
+    ids.map_or(Ok(()), |ids| note_sign(room, server, Sign::StoredGap(ids)))
 }
 
 /// The newest join of any of our joined users.
@@ -177,7 +219,7 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                 .into()
         }),
         Doubt::ChosenIsAhead => {
-            chosen_with(room, |_, lead| Ok(is_ahead(lead, now().time)))?.map(|server| {
+            server_with(room, |room, it, lead| Ok(is_ahead(lead, now().time) && is_chosen(room, it)))?.map(|server| {
                 format!(
                     "{server} has events in that room that cannot be resolved here, and a new event \
                      could undo them. If that lasts, name it in `assume.from`, or run \
@@ -185,7 +227,14 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                 )
             })
         }
-        Doubt::ChosenRefuses => chosen_with(room, is_refusing)?.map(|server| {
+        Doubt::DemotionWaits => waiting_demotion(room, act)?.map(|(server, signer)| {
+            format!(
+                "{server} has events in that room that cannot be resolved here, in which {signer} takes \
+                 a right away, so a new event could undo bans. If that lasts, name a server in \
+                 `assume.from`, remove or demote that user, or run `roomstate accept-loss`. A leave can go `via` it"
+            )
+        }),
+        Doubt::Refused => server_with(room, is_refusing)?.map(|server| {
             format!(
                 "{server} says that this server is not in that room, and no other server is heard: \
                  join again with `via`, or run `roomstate accept-loss`"
@@ -198,9 +247,32 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
         }
         Doubt::UserMayBeOut => match act {
             Act::VouchFor(user) => may_be_out(room, user)?.then(lacks_events),
-            Act::Send | Act::SaveOwn => None,
+            Act::Send(_) | Act::SaveOwn(_) | Act::OfferParents => None,
         },
     })
+}
+
+/// A server that is ahead, and the signer of a waiting demotion. None can keep its own removal from being sent.
+fn waiting_demotion(
+    room: &mut LiveRoom,
+    act: Act,
+) -> Result<Option<(ServerName, String)>, JobError> {
+    let Some(server) = server_with(room, |_, _, lead| Ok(is_ahead(lead, now().time)))? else {
+        return Ok(None);
+    };
+    let mut signers = demotions::signers(room)?;
+    if let Act::Send(draft) | Act::SaveOwn(draft) = act {
+        for signer in &signers {
+            if demotions::is_aimed_at(room, draft, signer)? {
+                return Ok(None);
+            }
+        }
+    }
+    Ok(signers.pop_first().map(|signer| (server, signer)))
+}
+
+fn is_new(lead: &Lead) -> bool {
+    now().since(lead.since) < TIMERS.sync.posted_patience
 }
 
 /// A server that went down before it could hand over some ancestors counts only for a while. One that
@@ -212,8 +284,11 @@ fn is_ahead(lead: &Lead, now: Time) -> bool {
         && (now.since(lead.last_shown_at) < TIMERS.sync.hearing || is_gap && !lead.is_dismissed)
 }
 
-fn is_refusing(room: &mut LiveRoom, lead: &Lead) -> Result<bool, JobError> {
-    if lead.is_dismissed || lead.refused_join.is_none() || lead.refused_join != last_own_join(room)?
+fn is_refusing(room: &mut LiveRoom, server: &ServerName, lead: &Lead) -> Result<bool, JobError> {
+    if lead.is_dismissed
+        || lead.refused_join.is_none()
+        || lead.refused_join != last_own_join(room)?
+        || !is_chosen(room, server) && !could_shut_us_out(room, server)?
     {
         return Ok(false);
     }
@@ -228,14 +303,28 @@ fn is_refusing(room: &mut LiveRoom, lead: &Lead) -> Result<bool, JobError> {
     Ok(!heard.iter().any(takes_our_events))
 }
 
-/// A server in the room that the operator has chosen, and whose lead is `such`.
-fn chosen_with(
+/// Whether one of a server's joined users may set the ACL, or remove all of ours.
+fn could_shut_us_out(room: &mut LiveRoom, server: &ServerName) -> Result<bool, JobError> {
+    let (state, create) = (room.present().state()?, room.event_at(Position::FIRST)?);
+    let (levels, context) = (room.present().settings("m.room.power_levels")?, room.context.clone());
+    let levels = Levels { levels: levels.last(), create: &create };
+    let joins = [server, &context.settings.name].map(|name| room.joins_of(state, name));
+    let [theirs, ours] = joins.map(|ids| {
+        Vec::from_iter(ids.iter().filter_map(|id| Some(room.key_at(room.position(id)?)?.1)))
+    });
+    Ok(theirs.iter().any(|user| {
+        levels.lets_set(user, SERVER_ACL)
+            || ours.iter().all(|it| levels.lets_kick(user, it) || levels.lets_ban(user, it))
+    }))
+}
+
+/// A server in the room that is `such`, with its lead.
+fn server_with(
     room: &mut LiveRoom,
-    such: impl Fn(&mut LiveRoom, &Lead) -> Result<bool, JobError>,
+    such: impl Fn(&mut LiveRoom, &ServerName, &Lead) -> Result<bool, JobError>,
 ) -> Result<Option<ServerName>, JobError> {
     for (server, lead) in leads(room) {
-        if is_chosen(room, &server)
-            && such(room, &lead)?
+        if such(room, &server, &lead)?
             && (room.context.is_replica(&server) || is_in_room(room, &server)?)
         {
             return Ok(Some(server));
