@@ -121,6 +121,86 @@ def lost_entry(server="S1", copied=0, shown_elsewhere=False):
     return story
 
 
+def entry_lost_twice(second="S2"):
+    story = lost_entry(shown_elsewhere=True)
+    story.lose_disk(second, 40)
+    return story
+
+
+def uncopied_join(code=429, error="$lost is saved here", lost="R1", shown_elsewhere=False):
+    story = Story()
+    message = story.event("$message", 5, "b@S2", MESSAGE, value="words")
+    story.call("put", 9, "b@R1", code, error, key="R1", n=1, event="$other")
+    for user in ["b@R1"] + ["a@S2"] * shown_elsewhere:
+        story.sync(10, user, [story.create, message, ["$lost", MEMBER, "@b:R1", "join"]])
+    story.lose_disk(lost, 30)
+    story.last_state("b@R1")
+    return story
+
+
+def lost_answer(server="S2", copied=15, wiped="S1", heads=None):
+    story, user = Story("shared"), f"c@{server}"
+    story.event("$invite", 10, "c@S1", MEMBER, user_id(user), "invite")
+    story.event("$leave", 20, user, MEMBER, user_id(user), "leave")
+    story.lose_disk(server, 30, "old", copied)
+    story.lose_disk(wiped, 30)
+    story.sync(40, user, [], "invite")
+    story.last_present("S1", heads)
+    return story
+
+
+def join_by_a_lost_invite(server="S2", copied=5, syncs_again=False, error="no server is known"):
+    story, user = Story("shared"), f"c@{server}"
+    story.event("$invite", 10, "c@S1", MEMBER, user_id(user), "invite")
+    story.sync(11, user, [], "invite")
+    story.lose_disk(server, 20, "old", copied)
+    if syncs_again:
+        story.call("sync", 25, user, rooms={})
+    story.call("member", 30, user, 404, error, change="join", target=user_id(user))
+    return story
+
+
+def refused_message(named="$message", member=True):
+    story = Story()
+    story.event("$message", 10, "b@S1", MESSAGE, value="words-t1.")
+    story.call("send", 10, "b@S1", 403, txn="t1", event=named)
+    story.call("timeline", 11, "op@S1", items=[], hashes=[], limited=False, member=member)
+    return story
+
+
+def page_after_a_heal(is_beside=True, whole=False, seen_at=12):
+    story = Story()
+    older = story.event("$older", 5, "b@S2", MESSAGE, value="words")
+    story.event("$own", 10, "a@S1", MESSAGE, value="words-t1.")
+    story.events["$own"]["prev"] = ["$create" if is_beside else "$older"]
+    story.call("send", 10, "a@S1", txn="t1", event="$own")
+    story.call("scroll", 11, "a@S1", items=[older], start=None, whole=whole)
+    story.sync(seen_at, "a@S1", [older])
+    return story
+
+
+def heads_after_a_wipe(server="S1", sender="S1", what="empty", shown_at=50):
+    story = Story()
+    message = story.event("$message", 10, f"b@{sender}", MESSAGE, value="words")
+    for at, head in (11, "$message"), (30, "$create"):
+        story.last_present(server, [head], at)
+        story.lines[-1]["final"] = False
+    story.lose_disk(server, 20, what)
+    story.sync(shown_at, "a@S2", [message])
+    return story
+
+
+def redaction_of_a_lost_message(is_held=False, lost="S1"):
+    story = Story()
+    if is_held:
+        story.event("$message", 10, "b@S1", MESSAGE)
+    story.sync(11, "a@S1", [story.create, ["$message", MESSAGE, None, "words"]])
+    story.lose_disk(lost, 20)
+    story.event("$redaction", 30, "a@S2", REDACTION, value="$message")
+    story.last_state("a@S1")
+    return story
+
+
 def lost_invite(inviter="S1", copied=0, is_revoked=False):
     story = Story("shared")
     story.call("member", 10, f"c@{inviter}", change="invite", target="@c:S2")
@@ -204,6 +284,20 @@ class SelfTest(unittest.TestCase):
         self.assert_narrow(lost_entry, {51}, {"server": "R1"}, {"copied": 20}, {"shown_elsewhere": True})
         self.assert_narrow(lost_invite, {51}, {"inviter": "R1"}, {"copied": 20}, {"is_revoked": True})
         self.assert_narrow(lost_content, {47}, {"home": "R1"}, {"kept": "words"}, {"shown_elsewhere": True})
+
+    def test_so_may_what_only_lost_disks_had(self):
+        self.assert_narrow(heads_after_a_wipe, {2}, {"server": "R1", "sender": "R1"}, {"sender": "S2"}, {"what": "old"}, {"shown_at": 15})
+        self.assert_narrow(redaction_of_a_lost_message, {45}, {"is_held": True}, {"lost": "S2"})
+        self.assert_narrow(entry_lost_twice, {51}, {"second": "V1"})
+        self.assert_narrow(uncopied_join, {51, 150}, {"code": 503}, {"error": "busy"}, {"lost": "S1"}, {"shown_elsewhere": True})
+        self.assert_narrow(lost_answer, {51}, {"server": "R1"}, {"copied": 5}, {"copied": 25}, {"wiped": "V1"}, {"heads": ["$leave"]})
+        self.assert_narrow(join_by_a_lost_invite, {6, 148}, {"server": "R1"}, {"copied": 15}, {"syncs_again": True}, {"error": "no such room"})
+
+    def test_a_member_s_refusal_may_name_its_event(self):
+        self.assert_narrow(refused_message, {93}, {"named": None}, {"named": "$other"}, {"member": None})
+
+    def test_a_heal_may_fill_the_newest_page(self):
+        self.assert_narrow(page_after_a_heal, {47}, {"is_beside": False}, {"whole": True}, {"seen_at": 6})
 
     def test_a_blank_copy_elsewhere_excuses_no_message_that_is_out_of_order(self):
         self.assertEqual(list(Judge(late_content().record()).broken), ["45: /sync gives events in order"])

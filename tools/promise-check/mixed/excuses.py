@@ -1,4 +1,4 @@
-"""Four kinds of thing that look like a broken promise, and are none. Each needs evidence in the record, and the report counts its uses.
+"""Six kinds of thing that look like a broken promise, and are none. Each needs evidence in the record, and the report counts its uses.
 
 `test_mixed_judge.py` has each kind, beside the real faults that are most like it.
 """
@@ -50,15 +50,64 @@ class Excuses(Evidence):
         """Whether a resident without replicas has lost what it had then."""
         return (server, room) not in self.memberships and self.lost_disk(server, at, NEVER)
 
+    def showings(self, name: str) -> list[Line]:
+        return [line for line, _, items in self.seen if any(it[0] == name for it in items)]
+
+    def was_never_copied(self, room: str, name: str) -> bool:
+        """Whether a replica alone has shown an event, has refused it for want of copies or never answered, and has then lost its disk."""
+        showings = self.showings(name)
+        server, first = showings[0]["server"], min(it["t1"] for it in showings)
+        requests = [it for it in self.of("send", "redact", "put", "member", "levels", "note", "victim") if (it["server"], it["room"]) == (server, room)]
+        is_in_doubt = any(it["code"] == 429 and name in it["error"] or it["code"] == "silent" and it["t0"] <= first <= it["t1"] for it in requests)
+        is_acknowledged = any(it["code"] == 200 and it.get("event") == name for it in requests)
+        return (is_in_doubt and not is_acknowledged and name not in self.rooms[room].events and self.servers[server]["role"] == "replica"
+                and all(it["server"] == server and self.lost_disk(server, it["t1"], NEVER, replicas=True) for it in showings))
+
+    def read_under_an_uncopied_join(self, read: Line, room: str) -> bool:
+        own = [MEMBER, self.user_id(read["user"]), "join"]
+        joins = [it[0] for line, where, items in self.seen if (line.get("user"), where) == (read["user"], room) and line["t0"] <= read["t0"]
+                 and not self.lost_disk(read["server"], line["t1"], read["t1"], replicas=True) for it in items if it[1:] == own]
+        return self.excuse("a join went with its only disk", any(self.was_never_copied(room, it) for it in joins))
+
+    def answer_went_with_its_disk(self, user: str, room_id: str) -> bool:
+        """Whether the user's server was put back to when an invite stood, and the inviter's, which alone could say more, was wiped."""
+        room, server = self.rooms[room_id], user.split("@")[1]
+        copied = max((it["copied"] for it in self.disks if it["servers"] == [server] and self.servers[server]["role"] != "replica"), default=0)
+        last = max((it for it in room.lines[self.user_id(user)] if room.events[it]["at"] <= copied), key=lambda it: room.events[it]["at"], default=None)
+        if not last or room.events[last]["item"][3] != "invite":
+            return False
+        inviter = self.sender(room_id, last)[1]
+        knows_nothing = any(it.get("final") and (it["server"], it["room"], it["code"]) == (inviter, room_id, 404) for it in self.of("present"))
+        return self.excuse("an invite's end went with two disks", knows_nothing and self.lost_disk(inviter, room.events[last]["at"], NEVER))
+
+    def invite_was_lost_here(self, join: Line) -> bool:
+        """Whether a join got 404 for want of a contact, since the invite went with the only disk, and its client has had no sync since."""
+        if join["code"] != 404 or join.get("change") != "join" or "no server is known" not in join["error"]:
+            return False
+        syncs = [it for it in self.of("sync", good=True) if it["user"] == join["user"] and it["t1"] <= join["t0"]]
+        news = [it for it in syncs if join["room"] in it["rooms"]][-1:]
+        is_lost = news and news[0]["rooms"][join["room"]]["section"] == "invite" and self.servers[join["server"]]["role"] != "replica" and any(
+            it["servers"] == [join["server"]] and it["copied"] <= news[0]["t1"] and syncs[-1]["t0"] <= it["t0"] <= join["t0"] for it in self.disks)
+        return self.excuse("an invite went with the invited server's only disk", is_lost)
+
     def event_went_with_its_disk(self, server: str, room: str, name: str | None, true: str | None) -> bool:
         if not name or name in self.rooms[room].events:
             return False
-        showings = [line for line, _, items in self.seen if any(it[0] == name for it in items)]
-        is_lost = {it["server"] for it in showings} == {server} and all(self.kept_no_copies(server, room, it["t1"]) for it in showings)
+        showings = self.showings(name)
+        is_lost = all(self.kept_no_copies(it["server"], room, it["t1"]) for it in showings) or self.was_never_copied(room, name)
         # An entry that was set after the loss should have reached the client.
         set_at = self.rooms[room].events[true]["at"] if true else 0
         is_older = any(it["servers"] == [server] and set_at < it["t0"] for it in self.disks)
         return self.excuse("an event went with its only disk", is_lost and is_older)
+
+    def lacks_only_its_uncopied(self, present: Line, before: Line, bits: int) -> bool:
+        """Whether a wiped resident without replicas lacks just its own events, which no other server had shown by then."""
+        server, room_id, room = present["server"], present["room"], self.rooms[present["room"]]
+        was_wiped = self.servers[server]["role"] != "replica" and any(
+            it["servers"] == [server] and it["what"] == "empty" and before["t0"] <= it["t0"] <= present["t0"] for it in self.disks)
+        return self.excuse("a wiped server lacked its uncopied events", was_wiped and all(
+            self.sender(room_id, name)[1] == server and all(it["server"] == server or it["t1"] > present["t1"] for it in self.showings(name))
+            for name, bit in room.bit.items() if bits & bit))
 
     def invite_went_with_its_disk(self, user: str, room_id: str) -> bool:
         room, target = self.rooms[room_id], self.user_id(user)
@@ -96,3 +145,16 @@ class Excuses(Evidence):
         contacts = [label for name, label in self.label_of.items() if name in join["error"]]
         made = min((it["t0"] for it in self.of("create", good=True) if it["room"] == join["room"]), default=NEVER)
         return bool(contacts) and all(self.forgot_room(it, made, join) for it in contacts)
+
+    # A member's witnesses can refuse an event that another resident has taken. That refusal names it: promise 93.
+
+    def refusal_names_its_event(self, refusal: Line, kept: set[str]) -> bool:
+        is_members = (refusal["server"], refusal["room"]) in self.memberships
+        return self.excuse("a member's refusal named its event", is_members and refusal["code"] == 403 and kept == {refusal["event"]})
+
+    # Pages have events in the order of their arrival, so a heal can put older ones after one's own.
+
+    def page_is_filled_by_a_heal(self, page: Line, sent: Line) -> bool:
+        room, held = self.rooms[page["room"]], self.first_held()[page["server"], page["room"]]
+        came_later = all(it[0] in room.events and not room.precedes(it[0], sent["event"]) and held[it[0]] > sent["t0"] for it in page["items"])
+        return self.excuse("a heal filled the newest page", page["items"] and not page["whole"] and came_later)

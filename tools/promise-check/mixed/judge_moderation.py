@@ -57,7 +57,7 @@ class Moderation(Excuses):
             if line["change"] == "join" and line["user"][0] == "c" and line["room"] in self.rooms:
                 last = [it for it in sorted(lines[line["room"], line["target"]]) if it[0] <= line["t0"]][-1:]
                 is_refused = line["code"] in (403, 404) and last and last[0][1] == "invite"
-                self.check(148, "an invited user's join is not refused", not is_refused or self.forgot_invite(last[0][3], line), line, invite=last)
+                self.check(148, "an invited user's join is not refused", not is_refused or self.forgot_invite(last[0][3], line) or self.invite_was_lost_here(line), line, invite=last)
         self.counts["28: a server obeys the ban that it acknowledged"] += sum(it["code"] == 403 and it["user"][0] == "b" for it in self.of("send"))
 
     def check_redactions(self) -> None:
@@ -145,4 +145,5 @@ class Moderation(Excuses):
                     done.add((user, name))
                     has_joined_since = any(room.events[it]["item"][3] == "join" and room.events[it]["at"] <= line["t1"] and not room.precedes(it, name) for it in room.lines[self.user_id(user)])
                     is_excused = self.was_removed(line | {"room": room_id}) or self.lost_disk(line["server"], line["t1"], NEVER)
-                    self.check(150, "users read only what they may", is_excused or has_joined_since and room_id not in self.hidden or "join" in self.memberships_before(room_id, name, user), line, room_id=room_id, event=name)
+                    may_read = has_joined_since and room_id not in self.hidden or "join" in self.memberships_before(room_id, name, user)
+                    self.check(150, "users read only what they may", is_excused or may_read or self.read_under_an_uncopied_join(line, room_id), line, room_id=room_id, event=name)

@@ -38,7 +38,8 @@ class States(Excuses):
             before = last.get(place := (line["server"], line["room"]))
             if not line["member"] and all(it in room.events for it in line["heads"]):
                 if before and before["t1"] <= line["t0"]:
-                    self.check(2, "a resident's heads do not move back", not room.past_of(before["heads"]) & ~room.past_of(line["heads"]), line, before=before["t0"])
+                    lost = room.past_of(before["heads"]) & ~room.past_of(line["heads"])
+                    self.check(2, "a resident's heads do not move back", not lost or self.lacks_only_its_uncopied(line, before, lost), line, before=before["t0"])
                 last[place] = line
 
     def check_claims(self) -> None:

@@ -62,7 +62,8 @@ class Streams(Excuses):
                     self.check(51, "/sync ends with the user's true rooms", (view["section"] == "join") == (room_id in joined[user]), f"{user} {room_id} {view['section']}")
                 if (room := self.rooms.get(room_id)) and view["section"] == "invite":
                     entry = room.events.get(room.state.get((MEMBER, f"@{user[0]}:{self.servers[user[2:]]['name']}")))
-                    self.check(51, "an invite that /sync shows in the end stands", entry and entry["item"][3] == "invite" or self.invite_went_with_its_disk(user, room_id), f"{user} {room_id} {entry}")
+                    self.check(51, "an invite that /sync shows in the end stands", entry and entry["item"][3] == "invite" or self.invite_went_with_its_disk(user, room_id)
+                               or self.answer_went_with_its_disk(user, room_id), f"{user} {room_id} {entry}")
                 if not room or room_id not in finals[user]:
                     continue
                 own = {key: name for key, name in view["state"].items() if name}
@@ -84,7 +85,8 @@ class Streams(Excuses):
                 for target, names in redactions.items():
                     at, value = view["shown"].get(target, (0, None))
                     if value and min(room.events[it]["at"] for it in names) > view["limited"]:
-                        self.check(45, "a client that got the words gets their redaction", any(it in view["shown"] for it in names), f"{user} {room_id} {target} shown at {at}, {names}")
+                        self.check(45, "a client that got the words gets their redaction", any(it in view["shown"] for it in names)
+                                   or self.event_went_with_its_disk(user[2:], room_id, target, None), f"{user} {room_id} {target} shown at {at}, {names}")
 
     def check_pages(self) -> None:
         exported = defaultdict(set)

@@ -48,7 +48,7 @@ class Writes(Excuses):
                        lines[0], attempts=[(it["t0"], it["code"], it["event"]) for it in lines if it["code"] != "down"][-5:], made=made[txn])
             codes = [it["code"] for it in lines]
             if all(code in (400, 401, 403, 404, "down") for code in codes):
-                self.check(93, "a refused request has no effect", not kept, lines[-1])
+                self.check(93, "a refused request has no effect", not kept or self.refusal_names_its_event(lines[-1], kept), lines[-1])
             elif codes[-1] in (400, 403, 404):
                 is_accepted = room and any(room.events[it]["status"] == "accepted" for it in kept)
                 self.check(15, "a retry is not refused if its event is in the room", not is_accepted or self.forgot_room(lines[-1]["server"], lines[0]["t0"], lines[-1]), lines[-1], codes=codes[:1] + codes[-3:], first=lines[0]["t0"], made=kept)
@@ -68,7 +68,7 @@ class Writes(Excuses):
                 it["servers"] == [line["server"]] and it["t0"] < line["t1"] and self.servers[line["server"]]["role"] != "replica" for it in self.disks))
                 or code == 404 and kind in ("get", "resolve", "unalias", "state at", "redact", "event") or code == 409 and kind == "state at"
                 or code == 403 and (local in "bc" or kind in ("member", "victim") or "would undo" in line["error"]) or code == 404 and kind == "more export" or code == 502 and kind in ("member", "join")
-                or code == 400 and line.get("filling") and "expired" in line["error"] or self.contacts_forgot_room(line)
+                or code == 400 and line.get("filling") and "expired" in line["error"] or self.contacts_forgot_room(line) or self.invite_was_lost_here(line)
                 or kind == "present" and (line["room"] not in self.setup["rooms"] or line["server"][0] == "V"))
             self.check(6, "no other errors" + ("" if is_expected else f": {kind} {code} {json.loads(line['error']).get('error', '')[:40] if line['error'].endswith('}') else ''}"), is_expected, line)
 
@@ -88,7 +88,8 @@ class Writes(Excuses):
             elif not line["start"] and not line.get("final") and (last := sent[line["user"], line["room"]][-1:]):
                 event = self.rooms[line["room"]].events.get(last[0]["event"])
                 if event and event["at"] > last[0]["t0"] - 0.1 and all(self.rooms[line["room"]].events.get(it[0], event)["at"] < event["at"] for it in line["items"]):
-                    self.check(47, "the newest page has one's own message", any(it[0] == last[0]["event"] for it in line["items"]), line, sent=last[0]["t1"])
+                    has_it = any(it[0] == last[0]["event"] for it in line["items"])
+                    self.check(47, "the newest page has one's own message", has_it or self.page_is_filled_by_a_heal(line, last[0]), line, sent=last[0]["t1"])
         for line in self.of("put", good=True):
             if line["event"] in self.rooms[line["room"]].events:
                 written[line["server"], line["room"], line["key"]].append((line["t1"], line["n"]))
