@@ -17,3 +17,9 @@ plain restart.
 comes with a later sync, and `/joined_rooms` gets 503 meanwhile.
 
 **Not taken.** 503 for such a first sync. It was built, and [locked everybody out](one-room-s-loss-refused-every-first-sync.md).
+
+## A join that the index never saw, or has lost
+
+The index began only at the first question, so it lacked a join that the operator had made since a restart. A server with clients now follows its rooms from the start, and a restored member names the users whose joins it has.
+After damage the index kept blank entries, which passed for leaves. The stream now leaves those out.
+The tests are `first-sync-names-a-room-whose-loss-took-the-join` and `damage-makes-no-user-seem-to-have-left`. If an accepted loss has taken every record of a join, nothing tells that user from a stranger.

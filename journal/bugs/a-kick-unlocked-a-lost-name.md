@@ -10,4 +10,9 @@
 
 **Test.** The scenario `kick-unlocks-no-account-with-a-lost-name`.
 
-**Cost.** One more write for each locked account. A membership that ends before its first search still locks nobody.
+**Cost.** One more write for each locked account.
+
+## Kicked before the first search
+
+A membership that had ended was not searched, and its room was shown all the same. It is now searched from its last readable state, when that room is first read or synced. While residents do not answer, nothing of that room is shown, and the account's other rooms work.
+The test is `lost-name-that-is-kicked-before-its-first-use-reads-nothing`.

@@ -11,3 +11,8 @@
 **Test.** `tools/known-issues`: `member-denies-an-event-that-nobody-has`.
 
 **Cost.** None.
+
+## The local API
+
+It answers for events beyond the member's heads too, so it still asks the witnesses to sign first. If that is in vain, it gives 404 on the same evidence, unless the member is stale, or has made or shown that event.
+The test is `member-s-local-api-denies-an-event-that-nobody-has`. That 404 takes some seconds.

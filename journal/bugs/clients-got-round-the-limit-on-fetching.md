@@ -10,6 +10,9 @@
 
 **Test.** The scenarios `join-beside-a-failing-one-is-held-to-the-limit` and `join-on-notaries-keeps-to-the-limit-of-a-client-s-fetching`.
 
-**Cost.** A client's join on notaries is given up in a room over the limit, since cutting the check short would let a lying notary escape it. The size is still looked at once a second, so what is fetched within one second passes.
+**Cost.** A client's join on notaries is given up in a room over the limit, since cutting the check short would let a lying notary escape it.
 
-**Still open.** The scenario `quickly-fetched-room-is-held-to-the-limit` shows that. The count belongs in the pull itself.
+## A history that came between two looks
+
+The size was looked at once a second. The limit is now set before the join begins, and the pull checks it before each step, so a room over it never becomes whole.
+The test is `quickly-fetched-room-is-held-to-the-limit`.

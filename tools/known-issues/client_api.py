@@ -866,6 +866,7 @@ def second_ban_does_not_show_what_has_evaded_the_first():
     require("evades" not in bodies(ada.scroll(room)), "a resident shows a message that came after it held the ban, and is no ancestor of that ban")
 
 
+@must_hold
 def quickly_fetched_room_is_held_to_the_limit():
     """A user joins a room of 300 messages, where `client.fetched_events` is 100. In the control they are state events, whose number the
     join itself shows."""
@@ -900,6 +901,7 @@ def member_strips_a_redacted_invite():
     require("RUDE" not in str(mia.ok_in(room, "GET", f"event/{escape(rude)}")), "the member still gives the redacted reason")
 
 
+@must_hold
 def member_s_local_api_denies_an_event_that_nobody_has():
     """A member's local API is asked for an event ID that does not exist. In the control it is asked for one that does."""
     with set_up():
@@ -930,6 +932,7 @@ def member_s_pages_hide_what_has_evaded_the_first_of_two_bans():
     require("evades" not in bodies(mia.scroll(room)), "a member's pages show a message that is no ancestor of the first ban")
 
 
+@must_hold
 def client_that_was_away_loses_a_topic_that_a_merge_has_removed():
     """A moderator sets the first topic while it is demoted elsewhere. A client that has seen it is away for the heal and
     1,100 messages. In the control they are 100."""

@@ -562,11 +562,12 @@ def member_s_sync_gives_quickly_redacted_messages():
         person.sync()
     talkers = [Background(talk, it) for it in room.witnesses]
     while time.monotonic() < end + 15:
-        if person.sync(500)["join"].get(room.id, {}).get("timeline", {}).get("limited"):
-            return "the timeline says `limited`"
+        since = person.since
+        if (timeline := person.sync(500)["join"].get(room.id, {}).get("timeline", {})).get("limited"):
+            person.timelines[room.id] += person.scroll(room.id, timeline["prev_batch"], since)
     [it.result() for it in talkers]
     lacking = set(sent) - {it["event_id"] for it in person.timelines[room.id]}
-    require(not lacking, f"{len(lacking)} of {len(sent)} messages never come, without `limited`")
+    require(not lacking, f"{len(lacking)} of {len(sent)} messages are in no sync, and in no page behind `limited`")
 
 
 @must_hold

@@ -25,7 +25,7 @@ from lib.hostile import (
 )
 from lib.joins import Reader, try_send
 from lib.leads import TwoBranches
-from lib.members import Links
+from lib.members import Front, Links
 from lib.scenarios import (
     CONTROL,
     Background,
@@ -67,10 +67,12 @@ class PolicedRoom:
     old to know policy servers, so its events come unsigned."""
 
     @set_up()
-    def __init__(self, is_policed=True):
+    def __init__(self, is_policed=True, meddle=None):
         self.links = Links()
         self.owner = homeserver("A", links=self.links)
         self.feeder, self.member = homeserver("F", links=self.links), homeserver("M", witnesses=[self.owner], links=self.links)
+        if meddle:
+            Front(self.links, self.member, self.feeder).meddle = meddle
         start_all([self.owner, self.feeder, self.member])
         self.ada, self.mia = Person(self.owner, "ada"), Person(self.member, "mia")
         self.id, self.policy, self.old = self.ada.create(), PolicyServer(), Hostile()
@@ -153,6 +155,7 @@ def damaged_index_gives_no_name_away():
     require(reply.status == 400, f"registering the name of a room's joined creator gets {reply.status}")
 
 
+@must_hold
 def damage_makes_no_user_seem_to_have_left():
     """A replica that is a member of a room starts with a damaged `server.db`, while that room's residents are out of reach.
     The other replica makes the loss good. In the control nothing is damaged."""
@@ -230,6 +233,28 @@ def later_policy_server_hides_no_earlier_message():
         room.settle()
     shown = {str(it): sum(it.sees(room.id, event) for event in said) for it in (room.ada, room.mia)}
     require(set(shown.values()) == {2}, f"two messages got 200 while no policy server was in force. So many of them are shown: {shown}")
+
+
+def require_no_spam_past(endpoint, lie):
+    room = PolicedRoom(meddle=lambda asked, *_: (200, lie) if asked == endpoint and not CONTROL else None)
+    with set_up():
+        for body in "spam", "ham":
+            room.send_unsigned({"body": body})
+        room.settle()
+    shown = bodies(room.mia.scroll(room.id))
+    require("ham" in shown and "spam" not in shown, f"the member shows {shown}")
+
+
+@must_hold
+def resident_cannot_pass_spam_off_as_signed():
+    """A member's feeder says that no event lacks the policy server's signature. In the control it is honest."""
+    require_no_spam_past("unapproved", b"[]")
+
+
+@must_hold
+def resident_cannot_say_that_the_policy_server_has_left():
+    """A member's feeder says that the policy server has no joined user. In the control it is honest."""
+    require_no_spam_past("joined_user", b"null")
 
 
 @must_hold
@@ -504,5 +529,6 @@ run([resident_s_renewal_undoes_no_unban, slow_leave_voids_no_acknowledged_redact
      damaged_index_takes_no_room_from_a_user, damaged_index_gives_no_name_away, damage_makes_no_user_seem_to_have_left,
      page_omits_no_unanswered_message, denied_request_hides_nothing_for_good, later_policy_server_hides_no_earlier_message,
      member_obeys_a_policy_server_that_was_set_in_a_gap, refusal_outlasts_becoming_a_resident, refused_redaction_is_shown_nowhere,
+     resident_cannot_pass_spam_off_as_signed, resident_cannot_say_that_the_policy_server_has_left,
      member_gives_an_old_redacted_message_by_its_id,
            member_gives_a_message_that_was_redacted_before_its_join, invited_name_can_be_registered_on_a_member], seconds=240)

@@ -7,7 +7,7 @@ use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Client, MatrixError};
 use roomstate_node::rooms::Context;
 use roomstate_node::{JobError, Replicas, copied};
-use roomstate_users::{Membership, Reader, Users};
+use roomstate_users::{Membership, Users};
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Accounts, Registrations};
@@ -92,12 +92,6 @@ impl Api {
             "M_UNKNOWN_TOKEN" | "M_USER_IN_USE" => self.accounts.table.confirmed(refusal).await,
             _ => refusal,
         }
-    }
-
-    /// A user's way into a room.
-    pub async fn reader(&self, user: &str, room_id: &RoomId) -> Result<Reader, MatrixError> {
-        self.limits.reads.take(user, 1)?;
-        Ok(self.users.reader(user, room_id).await?)
     }
 
     /// A user's membership. Whoever has never had one has left.

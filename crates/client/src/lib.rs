@@ -46,6 +46,10 @@ impl ClientApi {
     pub fn load(parts: Parts) -> Result<Self, JobError> {
         let api = Arc::new(Api::load(parts)?);
         api.context.stop.spawn(names::keep_sending(api.clone()));
+        if api.context.settings.client.listen.is_some() {
+            let users = api.users.clone();
+            api.context.stop.spawn(async move { drop(users.follow().await) });
+        }
         let clients = Self(api.clone());
         if let Some(hash) = clients.token_hash() {
             clients.0.context.stop.spawn(async move {

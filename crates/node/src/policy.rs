@@ -141,6 +141,11 @@ impl RoomPolicy {
         Ok(Some(Self { state, entry, server }))
     }
 
+    /// Whether an event has the signature of the server that is in force.
+    pub fn has_signed(&self, event: &Pdu) -> bool {
+        self.server.as_ref().is_some_and(|it| it.has_signed(event))
+    }
+
     /// Whether an event of the room may be shown, unless only the policy server can tell.
     pub fn allows(&self, room: &mut LiveRoom, event: &Pdu) -> Result<Option<bool>, JobError> {
         let position = room.position(&event.id()).ok_or(JobError::Unresolved(event.id()))?;

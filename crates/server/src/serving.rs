@@ -200,7 +200,7 @@ fn start_tasks(server: &Arc<Server>) {
     server.spawn(intake.clone().keep_releasing());
     server.spawn(intake.clone().keep_erasing_parked());
     server.spawn(server.renewals.clone().resume());
-    server.spawn(api::fetch_limit::resume(server.clone()));
+    server.spawn(api::client_joins::resume(server.clone()));
     server.spawn(api::stranded_invites::keep_asking(server.clone()));
     let members = server.members.clone();
     server.spawn(server.author().clone().keep_erasing_plans(move |event| {

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::RwLock;
 use roomstate_event::RoomId;
@@ -21,6 +21,7 @@ pub struct PartialRooms {
     records: Records,
     /// For each, whether the operator has posted its create event.
     rooms: Arc<RwLock<HashMap<RoomId, bool>>>,
+    limits: Arc<RwLock<HashMap<RoomId, Weak<u64>>>>,
 }
 
 impl PartialRooms {
@@ -32,7 +33,22 @@ impl PartialRooms {
                 rooms.insert(RoomId::from(&*String::from_utf8_lossy(room_id)), value == POSTED);
             })
         })?;
-        Ok(Self { records, rooms: Arc::new(RwLock::new(rooms)) })
+        Ok(Self { records, rooms: Arc::new(RwLock::new(rooms)), limits: Arc::default() })
+    }
+
+    /// Limits the history that is fetched of a room, for as long as somebody holds the result.
+    pub fn limit(&self, room_id: &RoomId, events: u64) -> Arc<u64> {
+        let mut limits = self.limits.write();
+        limits.retain(|_, it| it.strong_count() > 0);
+        let limit = limits.get(room_id).and_then(Weak::upgrade).unwrap_or_else(|| events.into());
+        limits.insert(room_id.clone(), Arc::downgrade(&limit));
+        limit
+    }
+
+    /// Whether a listed room with so many events has passed its [limit](Self::limit).
+    pub fn is_over_limit(&self, room_id: &RoomId, events: usize) -> bool {
+        let limit = self.limits.read().get(room_id).and_then(Weak::upgrade);
+        limit.is_some_and(|it| events as u64 > *it) && self.contains(room_id)
     }
 
     /// Whether a room has never been whole here.

@@ -1,5 +1,7 @@
 //! How much a room had at one moment.
 
+use std::collections::BTreeSet;
+
 use roomstate_event::EventId;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +11,8 @@ use crate::token::Place;
 pub(crate) const MAX_SEARCHED: usize = 2048;
 /// How many withheld events an extent lists.
 pub(crate) const MAX_WITHHELD: usize = 128;
+/// How many entries are looked at in search of those that a client must be told to drop.
+pub(crate) const MAX_FORMER_ENTRIES: usize = 1024;
 
 /// How much a room had, and its state then.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +60,12 @@ impl Extent {
     /// The events that it withholds, and a `later` one does not.
     pub fn released_by(&self, later: &Self) -> impl Iterator<Item = usize> {
         self.withheld.iter().copied().filter(|it| *it < later.end && !later.withheld.contains(it))
+    }
+
+    /// Whether one of its events has been given before some `late` one, which then comes out of order.
+    pub fn has_overtaken(&self, late: &BTreeSet<usize>) -> bool {
+        let mut later = late.first().map_or(self.end, |first| first + 1)..self.end;
+        later.any(|it| !late.contains(&it) && !self.withheld.contains(&it))
     }
 
     /// The token of the place before a position.

@@ -8,7 +8,7 @@
 //! - A [`Reader`] is one user's way into one room, and applies the history visibility.
 //! - All of it reads a room through one *view*, which a resident fills from its log and a member from proofs.
 //!
-//! Nothing is followed or stored before the first question, and waiting for news keeps no room loaded.
+//! Nothing is followed or stored before the first question or [`Users::follow`], and waiting for news keeps no room loaded.
 
 mod allowance;
 mod audience;
@@ -31,5 +31,5 @@ pub use self::host::{Host, JoinBasis, Present, Status};
 pub use self::index::{Membership, UserRoom};
 pub use self::reader::{Direction, Entries, Page, Reader, not_in_room};
 pub use self::span::{Span, SpanOptions};
-pub use self::token::{PageToken, StreamToken};
+pub use self::token::{PageToken, StreamToken, SyncToken};
 pub use self::users::{News, RoomNews, Users};

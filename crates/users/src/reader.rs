@@ -130,8 +130,11 @@ impl Reader {
             if direction == Direction::Forward { to.is_none() } else { from.is_none() };
         self.unfed.require_none(|it| has_newest || it.redacts().is_some())?;
         let is_forward = direction == Direction::Forward;
-        let ((from, _), (to, extent_at_goal)) =
-            (self.in_log(from, is_forward).await?, self.in_log(to, !is_forward).await?);
+        let from = match from {
+            Some(token) => Some(self.in_log(Some(token), is_forward).await?.0.ok_or_else(expired)?),
+            None => None,
+        };
+        let (to, extent_at_goal) = self.in_log(to, !is_forward).await?;
         let request = PageRequest { from, to, extent_at_goal, direction, limit, filter };
         let (extent, user, former) = (self.extent.clone(), self.user.clone(), self.source.former());
         self.source
@@ -210,7 +213,8 @@ impl Reader {
     }
 
     /// The place in the log for which a token of the stream stands, and the room's extent there. If its mark is no
-    /// longer kept, an earlier one does where that only `adds_events`.
+    /// longer kept, an earlier one does where that only `adds_events`. Such a token
+    /// has no place if its room was skipped, since its holder may lack any earlier event.
     async fn in_log(
         &self,
         token: Option<PageToken>,
@@ -223,6 +227,9 @@ impl Reader {
         let found = self.index.mark_at(self.source.room_id(), serial).await?;
         let (mark, _) =
             found.filter(|(_, is_exact)| *is_exact || adds_events).ok_or_else(expired)?;
+        if mark.is_skipped && adds_events {
+            return Ok((None, None));
+        }
         Ok((Some(mark.extent.token(mark.extent.end).into()), Some(mark.extent.clone())))
     }
 }

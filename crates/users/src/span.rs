@@ -1,6 +1,6 @@
 //! What has happened in a room between two of its marks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures::{FutureExt, TryStreamExt};
@@ -20,6 +20,7 @@ use crate::extent::{Extent, MAX_SEARCHED};
 use crate::mark::Mark;
 use crate::token::PageToken;
 use crate::view::{Key, Part, Resumed, Slice, Source, View, key_of, member_key};
+use crate::visibility::former_entries;
 
 /// The entries without which a client cannot show a room. A partial state has them.
 const ESSENTIALS: [&str; 10] = [
@@ -107,6 +108,11 @@ struct Outline {
 }
 
 impl Span {
+    /// One that only says that something is missing.
+    pub fn missing() -> Self {
+        Self { is_limited: true, ..Self::default() }
+    }
+
     /// The place from which to page back, to get what comes before the timeline's event with this index.
     pub fn token_before(&self, index: usize) -> PageToken {
         let next = self.timeline.iter().skip(index).find(|it| it.position >= self.start);
@@ -156,7 +162,9 @@ impl Span {
             None => Some(Vec::new()),
         };
         span.is_partial_state |= state.is_none() || removed.is_none();
-        span.removed = removed.into_iter().flatten().map(|it| it.pdu).collect();
+        let removed = span.removed.drain(..).chain(removed.into_iter().flatten().map(|it| it.pdu));
+        let removed = BTreeMap::from_iter(removed.map(|it| (key_of(&it), it)));
+        span.removed = removed.into_values().collect();
         span.state = match state {
             Some(state) => state,
             None => {
@@ -176,7 +184,10 @@ impl Span {
         source: &Source,
         user: &str,
     ) -> Result<bool, JobError> {
-        if self.is_limited && self.extent.is_narrowed || self.is_partial_state {
+        if self.is_limited && self.extent.is_narrowed
+            || self.is_partial_state
+            || self.is_whole_state
+        {
             return Ok(false);
         }
         if self.timeline.iter().all(|it| it.audience == Audience::Shared) {
@@ -239,6 +250,12 @@ impl Outline {
             && options.keeps_old_state
             && changed.is_none()
             && !matches!(known, Known::Nothing);
+        let is_vague = matches!(known, Known::AtLeast(_))
+            || changed.is_none() && !matches!(known, Known::Nothing);
+        let former = match user.as_deref().filter(|_| is_vague && options.keeps_old_state) {
+            Some(user) => former_entries(view, &to, user).await?,
+            None => Some(Vec::new()),
+        };
         let size = to.fed.as_ref().map_or(to.joined + to.invited, |it| it.entries);
         let is_partial_state = needs_all && size > MAX_MEMBERS_GIVEN_ANEW;
         let changed = changed.unwrap_or_default();
@@ -261,7 +278,8 @@ impl Outline {
             timeline,
             is_limited,
             is_whole_state,
-            is_partial_state,
+            is_partial_state: is_partial_state || former.is_none(),
+            removed: former.unwrap_or_default(),
             heroes,
             extent: to,
             start,
@@ -328,7 +346,10 @@ async fn newest_events(
         }
     }
     events.reverse();
-    Ok((events, is_cut || has_holes || start > first || !late.is_empty()))
+    let new = events.iter().map(|it| it.position).filter(|it| *it >= first).collect();
+    let early = view.last_early_event(&new).await?;
+    events.retain(|it| Some(it.position) > early || it.position < first);
+    Ok((events, is_cut || early.is_some() || has_holes || start > first || !late.is_empty()))
 }
 
 async fn heroes(view: &mut dyn View, extent: &Extent) -> Result<Option<Vec<String>>, JobError> {

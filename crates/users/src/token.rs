@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId, base64};
 use roomstate_node::JobError;
 use roomstate_node::timeline::Token;
 
@@ -16,6 +16,20 @@ pub struct StreamToken {
     /// Whether its holder has followed a stream that was lost, and so may have had any room's events.
     pub(crate) follows_loss: bool,
 }
+
+/// A [`StreamToken`] as a user gets it. It names that user's newest rooms, since a server that has lost the stream
+/// could not otherwise take back those that it has lost with it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SyncToken {
+    pub(crate) point: StreamToken,
+    /// Those that the user is in or is invited to, the latest first, each with whether it is an invite.
+    pub(crate) rooms: Vec<(RoomId, bool)>,
+}
+
+/// In a token's text, the rooms follow this.
+const ROOMS: &str = "_r";
+/// A token is sent in a URL, so it names only as many rooms as fit in this.
+const MAX_ROOM_BYTES: usize = 384;
 
 /// Where a page begins or ends.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,12 +88,41 @@ impl FromStr for StreamToken {
 
     fn from_str(text: &str) -> Result<Self, JobError> {
         let parse = || {
-            let (serial, run) = text.strip_prefix('s')?.split_once('_')?;
+            let (serial, run) = text.split(ROOMS).next()?.strip_prefix('s')?.split_once('_')?;
             let (run, follows_loss) = run.strip_suffix("_l").map_or((run, false), |it| (it, true));
             let (serial, run) = (serial.parse().ok()?, u32::from_str_radix(run, 16).ok()?);
             Some(Self { serial, run, follows_loss })
         };
         parse().ok_or_else(unknown)
+    }
+}
+
+impl fmt::Display for SyncToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut list = String::new();
+        for (room_id, is_invite) in self.rooms.iter().filter(|it| !it.0.contains('\0')) {
+            if list.len() + room_id.len() + 2 > MAX_ROOM_BYTES {
+                break;
+            }
+            list.extend([if *is_invite { "i" } else { "" }, room_id, "\0"]);
+        }
+        let list = base64::encode(list).replace('+', "-").replace('/', "_");
+        write!(f, "{}{}{list}", self.point, if list.is_empty() { "" } else { ROOMS })
+    }
+}
+
+impl FromStr for SyncToken {
+    type Err = JobError;
+
+    fn from_str(text: &str) -> Result<Self, JobError> {
+        let list = base64::decode(text.split_once(ROOMS).unwrap_or_default().1);
+        let list = list.filter(|it| it.len() <= MAX_ROOM_BYTES).ok_or_else(unknown)?;
+        let rooms = str::from_utf8(&list).map_err(|_| unknown())?.split_terminator('\0');
+        let read = |it: &str| match it.strip_prefix('i') {
+            Some(room_id) => (room_id.into(), true),
+            None => (it.into(), false),
+        };
+        Ok(Self { point: text.parse()?, rooms: rooms.map(read).collect() })
     }
 }
 

@@ -6,7 +6,7 @@ use roomstate_node::rooms::membership_of;
 use roomstate_room::Membership;
 
 use crate::audience::{Audience, HISTORY_VISIBILITY};
-use crate::extent::Extent;
+use crate::extent::{Extent, MAX_FORMER_ENTRIES};
 use crate::view::{Step, View, key_of, member_key};
 
 /// The audiences of accepted events. A change of the visibility has the wider of the two.
@@ -54,6 +54,29 @@ pub(crate) async fn are_visible(
             }
     };
     Ok(events.iter().map(is_visible).collect())
+}
+
+/// The [former entries](View::former_entries) that a user may have been given, in a timeline or at its join.
+pub(crate) async fn former_entries(
+    view: &mut dyn View,
+    extent: &Extent,
+    user: &str,
+) -> Result<Option<Vec<Pdu>>, JobError> {
+    let Some(mut events) = view.former_entries(extent).await? else { return Ok(None) };
+    let within = view.within(extent, events.iter().map(Pdu::id).collect()).await?;
+    events.retain(|it| within.contains(&it.id()));
+    let audiences = audiences(view, &Vec::from_iter(&events)).await?;
+    let mut known = are_visible(view, &Vec::from_iter(events.iter().zip(audiences)), user).await?;
+    let line = view.memberships(extent, &[user.into()]).await?.pop().unwrap_or_default();
+    if let Some(join) = line.last().filter(|_| known.contains(&false)) {
+        let keys = events.iter().map(|it| (join.id, key_of(it).unwrap_or_default())).collect();
+        let at_join = view.entries_before(keys).await?;
+        known.iter_mut().zip(at_join).for_each(|(is_known, entry)| *is_known |= entry.is_some());
+    }
+    // Nothing says any more where these were, so they are not for former members.
+    let mut all = if extent.ends_at_heads { Vec::new() } else { view.withdrawn_entries(extent)? };
+    all.extend(events.into_iter().zip(known).filter(|it| it.1).map(|it| it.0));
+    Ok((all.len() <= MAX_FORMER_ENTRIES).then_some(all))
 }
 
 /// What a user may read: all of an extent, or the part up to the end of that user's last stay.

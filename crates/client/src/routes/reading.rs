@@ -214,5 +214,5 @@ async fn reader(
     session: &Session,
     room_id: &ruma::RoomId,
 ) -> Result<Reader, MatrixError> {
-    call.api.reader(&session.user, &RoomId::from(room_id.as_str())).await
+    crate::lost_names::reader(&call.api, &session.user, &RoomId::from(room_id.as_str())).await
 }

@@ -13,7 +13,7 @@ use super::aliases::check_canonical;
 use crate::accounts::Session;
 use crate::api::Api;
 use crate::events::{MAX_CONTENT_DEPTH, MEMBER, REDACTION, is_too_deep};
-use crate::lost_names::require_own_name;
+use crate::lost_names::{reader, require_own_name};
 use crate::wire::{Answer, Call, reply_json};
 
 /// No event is larger. Those that are too large only with their other fields are refused when they are made.
@@ -58,7 +58,7 @@ pub(super) async fn set_state(
         api.require_joined(&session.user, &room_id).await?;
     }
     if event_type == "m.room.canonical_alias" {
-        let earlier = api.reader(&session.user, &room_id).await?.entry(event_type, "").await?;
+        let earlier = reader(api, &session.user, &room_id).await?.entry(event_type, "").await?;
         let earlier = earlier.as_ref().map_or("{}", |it| it.pdu.content());
         check_canonical(api, Some(&room_id), [earlier, &draft.content])?;
     }
@@ -99,7 +99,7 @@ async fn send_once(
             .and_then(json::string)
             .and_then(|it| it.parse().ok());
         let target = target.ok_or_else(|| MatrixError::not_found("there is no such event"))?;
-        if api.reader(&session.user, &room_id).await?.sender_of(target).await? != session.user {
+        if reader(api, &session.user, &room_id).await?.sender_of(target).await? != session.user {
             draft.condition = Condition::PowerToRedact;
         }
     }

@@ -16,6 +16,7 @@ use super::filters;
 use crate::accounts::Session;
 use crate::api::Api;
 use crate::events::ClientEvent;
+use crate::lost_names;
 use crate::wire::{Answer, Call, reply_holding};
 
 /// The type of the room account data that says how far a room can be relied on.
@@ -116,7 +117,14 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
     };
     api.limits.fetched_states.check(&session.user)?;
     api.limits.renewed_syncs.check(&session.user)?;
-    let news = api.users.news(&session.user, (since, deadline), &options, wanted).await?;
+    let mut news =
+        api.users.news(&session.user, (since.clone(), deadline), &options, wanted).await?;
+    let shown =
+        || news.rooms.iter().filter(|it| it.span.is_some()).map(|it| it.room_id.clone()).collect();
+    let undecided = lost_names::undecided_among(&api, &session.user, shown).await?;
+    for room in news.rooms.iter_mut().filter(|it| undecided.contains(&it.room_id)) {
+        room.span = Some(Span::missing().into());
+    }
     for span in news.rooms.iter().flat_map(|it| &it.span).filter(|it| it.fetched_entries > 0) {
         api.limits.fetched_states.charge(&session.user, span.fetched_entries);
     }

@@ -13,7 +13,7 @@ use roomstate_event::{EventId, RoomId, ServerName, is_user_of};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::member::{Member, MemberError};
-use roomstate_node::rooms::Claim;
+use roomstate_node::rooms::{Claim, remaining_without_us};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 use roomstate_protocol::Timers;
 use roomstate_room::Membership;
@@ -180,11 +180,11 @@ pub async fn inviters_ahead(
 ) -> Result<InvitersAhead, JobError> {
     let (invites, user) = (matrix.invites.of(room.room_id(), user), user.to_owned());
     let look = move |room: &mut LiveRoom| {
-        let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
+        let state = room.present().state()?;
         let membership = crate::membership_in(room, state, &user)?;
         let mut inviters = Vec::new();
         if matches!(membership.as_deref(), Some("join" | "invite"))
-            || !room.present().is_in_room(&own_name)?
+            || !remaining_without_us(room)?.is_empty()
         {
             return Ok(InvitersAhead::default());
         }

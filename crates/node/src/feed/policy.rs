@@ -40,7 +40,8 @@ pub(super) async fn unapproved(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Vec<Raw>>, MatrixError> {
-    let (UnapprovedRequest { events }, room) = (request.json()?, feeds.room(&room_id)?);
+    let (UnapprovedRequest { events, with_signed }, room) =
+        (request.json()?, feeds.room(&room_id)?);
     require_at_most(events.len(), MAX_JUDGED, "events")?;
     until_resolved(&room, events.clone()).await?;
     let reader = request.origin.clone();
@@ -53,7 +54,8 @@ pub(super) async fn unapproved(
             }
             let event = room.held(id)?;
             if let Some(policy) = &policy
-                && policy.allows(room, &event)? != Some(true)
+                && (policy.allows(room, &event)? != Some(true)
+                    || with_signed && policy.has_signed(&event))
             {
                 found.push(Raw::from(&event.redacted()));
             }

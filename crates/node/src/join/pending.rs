@@ -2,9 +2,10 @@
 //!
 //! Such a user is in the room, whatever that copy says. It may be the copy from before a leave.
 
+use futures::future::join_all;
 use roomstate_event::{RoomId, ServerName};
 
-use super::{JoinStatus, Joins, MAX_CONTACTS, Stage, saved};
+use super::{JoinStatus, Joins, MAX_CONTACTS, Stage, refusals, saved};
 use crate::rooms::remaining_without_us;
 use crate::{JobError, LiveRoom, Priority};
 
@@ -42,13 +43,35 @@ impl Joins {
     ) -> Result<Vec<ServerName>, JobError> {
         let is_in = self.members.taking_part(room_id).is_some()
             || self.rooms.get(room_id).is_some() && self.left_room(room_id).await?.is_none();
-        if is_in || saved::signed_joins(&self.parts.records, room_id, user).await?.is_empty() {
+        if is_in || !self.has_unverified(room_id, user).await? {
             return Ok(Vec::new());
         }
         let earlier = self.get(room_id).ok().and_then(|it| it.saved()).ok_or_else(|| {
             JobError::unavailable("a join of that user may have been taken: finish it, or leave `via` a server in the room")
         })?;
         Ok(earlier.residents.into_iter().rev().take(MAX_CONTACTS).collect())
+    }
+
+    /// Whether a join of a user's was signed and never verified.
+    pub async fn has_unverified(&self, room_id: &RoomId, user: &str) -> Result<bool, JobError> {
+        Ok(!saved::signed_joins(&self.parts.records, room_id, user).await?.is_empty())
+    }
+
+    /// Whether one of some contacts has such a join and its user in the room, unless some cannot tell.
+    pub async fn is_unverified_taken(
+        &self,
+        room_id: &RoomId,
+        user: &str,
+        via: &[ServerName],
+    ) -> Option<bool> {
+        let joins = saved::signed_joins(&self.parts.records, room_id, user).await.ok()?;
+        let mut questions = Vec::new();
+        for join in &joins {
+            questions.extend(via.iter().map(|name| refusals::ask(&self.parts.client, name, join)));
+        }
+        let answers = Vec::from_iter(join_all(questions).await.into_iter().map(Result::ok));
+        let is_taken = answers.contains(&Some(true));
+        (is_taken || !answers.contains(&None)).then_some(is_taken)
     }
 
     fn unfinished(&self, room_id: &RoomId) -> Option<JoinStatus> {

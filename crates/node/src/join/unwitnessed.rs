@@ -69,7 +69,8 @@ pub(super) async fn watch_for_denials(client: &Client, join: &Join, verified: &V
 }
 
 /// Withdraws a join whose parents other residents lack, if those that took it do not give them in
-/// time. They may be lost or hostile, or have made an event that no resident takes.
+/// time. They may be lost or hostile, or have made an event that no resident takes. Or they say themselves that
+/// they no longer have those.
 pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
     let is_open = |it: &JoinStatus| it.stage < Stage::Resident && it.withdrawn.is_none();
     let fetched = |it: &JoinStatus| (it.entries_fetched, it.events_fetched);
@@ -83,7 +84,8 @@ pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &Verifi
             || now().time.since(began) > time_for_history(status.certificate_bytes);
         let is_late = is_late
             && is_open(&status)
-            && do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await;
+            && (do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await
+                || have_holders_lost_it(parts, verified, &status.held_by).await);
         if is_late && was_late && join.status().is_some_and(|it| is_open(&it)) {
             let holders = status.held_by.join(", ");
             let reason = format!("only {holders} took the join, and its history does not come");
@@ -108,4 +110,19 @@ async fn do_others_lack_its_parents(
     others.iter().zip(&answers).any(|(name, answer)| {
         matches!(answer, Err(Failure::LacksParents(_))) && (!is_taken || contacts.contains(name))
     })
+}
+
+/// Whether all that have taken the join now lack its parents or its room, as after a lost disk.
+async fn have_holders_lost_it(
+    parts: &Parts,
+    verified: &VerifiedJoin,
+    holders: &[ServerName],
+) -> bool {
+    let offers = holders.iter().map(|name| client::send_join(&parts.client, name, &verified.join));
+    let has_lost_it = |answer: &Result<_, Failure>| match answer {
+        Err(Failure::LacksParents(_)) => true,
+        Err(Failure::Refused(refusal)) => refusal.status == 404,
+        _ => false,
+    };
+    !holders.is_empty() && join_all(offers).await.iter().all(has_lost_it)
 }

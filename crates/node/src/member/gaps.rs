@@ -92,6 +92,7 @@ impl Progress {
         // A frame may bring no event, and its gap must still count as the later one.
         let after_others = self.gaps.iter().flatten().map(|gap| gap.opened_at + 1);
         let opened_at = after_others.fold(self.timeline.next, u64::max);
+        self.gaps_opened += u64::from(!lacking.is_empty());
         self.widen(Part::Recent, &lacking - old, (held, opened_at));
         self.widen(Part::Old, &lacking & old, (held, opened_at));
     }

@@ -1,22 +1,25 @@
 //! The [policy server](crate::policy_server) of a member's room.
 //!
-//! Who that is, and that it has a joined user, is proven. One resident's word says which events lack its
-//! signature, and the member asks it about those. So a lie can have spam shown, but can hide nothing
-//! that the policy server signs.
+//! Who that is, and that it has a joined user, is proven. A resident shows its signatures, and the member asks it
+//! about the events that lack one. That an event needs none, or that it has no joined user, takes the witnesses' word.
 
 use std::collections::HashMap;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, is_user_of};
+use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, ServerName, is_user_of};
+use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::{JoinedUserRequest, MAX_JUDGED, UnapprovedRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use super::entries::Row;
-use super::{Member, MemberError, View};
+use super::quorum::Requests;
+use super::{Member, MemberError, TIMERS, View};
 use crate::policy_server::{
     Approval, Need, POLICY_TYPES, PolicyServer, Question, is_judged, is_policy_entry,
 };
@@ -65,7 +68,7 @@ impl Member {
         mut events: Vec<&mut SealedEvent>,
     ) -> Result<bool, MemberError> {
         events.retain(|it| it.is_shown);
-        if self.view.borrow().progress.has_policy != Some(true) || events.is_empty() {
+        if events.is_empty() || !Box::pin(self.has_policy_entry()).await? {
             return Ok(false);
         }
         let copies = Vec::from_iter(events.iter().map(|it| &it.pdu));
@@ -76,6 +79,34 @@ impl Member {
             event.is_shown = approvals.get(&event.pdu.id()).is_none_or(|it| *it == Approval::Given);
         }
         Ok(approvals.values().any(|it| *it == Approval::Unknown))
+    }
+
+    /// An entry from before the join, or within a gap, passes no timeline, and a resident can keep quiet about it.
+    /// So its absence is proven once after each. The feeder's word does while no resident at all answers.
+    async fn has_policy_entry(&self) -> Result<bool, MemberError> {
+        let (at, hash, gaps) = {
+            let progress = &self.view.borrow().progress;
+            let has_policy = progress.has_policy == Some(true);
+            let is_proven = progress.no_policy_after_gaps == Some(progress.gaps_opened);
+            if has_policy || is_proven || progress.ending.is_some() {
+                return Ok(has_policy);
+            }
+            (progress.at(), progress.parsed_state_hash()?, progress.gaps_opened)
+        };
+        let keys = POLICY_TYPES.map(|it| (it.into(), String::new()));
+        let patience =
+            if self.status().stale { TIMERS.retry_hint } else { TIMERS.feed.member_stale };
+        let Ok(Ok(entries)) = timeout(patience, self.proven_entries(&at, hash, &keys)).await else {
+            return Ok(false);
+        };
+        self.write(move |_, _, View { progress, .. }| {
+            match entries.is_empty() {
+                true => progress.no_policy_after_gaps = Some(gaps),
+                false => progress.has_policy = Some(true),
+            }
+            Ok(progress.has_policy == Some(true))
+        })
+        .await
     }
 
     /// The approvals that are known, and a question for each other event that needs one.
@@ -124,15 +155,27 @@ impl Member {
         events: &[&Pdu],
     ) -> Result<HashMap<EventId, Question>, MemberError> {
         let Some(server) = self.policy_server().await? else { return Ok(HashMap::new()) };
-        let request = UnapprovedRequest { events: events.iter().map(|it| it.id()).collect() };
-        let unapproved: Vec<Raw> = self.resident_answer("unapproved", &request).await?;
-        let ask = |json: &Raw| {
-            let signed = Pdu::parse(json.get().as_bytes(), self.create.version()).ok()?;
-            let event =
-                events.iter().find(|it| it.id() == signed.id())?.with_signatures_of(&signed);
-            Some((event.id(), self.services.context.policy_requests.ask(&server, &event)))
-        };
-        Ok(unapproved.iter().take(MAX_JUDGED).filter_map(ask).collect())
+        let mut unlisted: HashMap<_, _> = events.iter().map(|it| (it.id(), *it)).collect();
+        let mut questions = HashMap::new();
+        for with_signed in [true, false] {
+            let ids = events.iter().map(|it| it.id()).filter(|it| unlisted.contains_key(it));
+            let request = UnapprovedRequest { events: ids.collect(), with_signed };
+            let lists: Vec<Vec<Raw>> = match with_signed {
+                _ if request.events.is_empty() => break,
+                true => vec![self.resident_answer("unapproved", &request).await?],
+                false => self.witness_answers("unapproved", &request).await?,
+            };
+            for json in lists.iter().flat_map(|it| it.iter().take(MAX_JUDGED)) {
+                let signed = Pdu::parse(json.get().as_bytes(), self.create.version()).ok();
+                let event =
+                    signed.and_then(|it| Some(unlisted.remove(&it.id())?.with_signatures_of(&it)));
+                if let Some(event) = event.filter(|it| !server.has_signed(it)) {
+                    let question = self.services.context.policy_requests.ask(&server, &event);
+                    questions.insert(event.id(), question);
+                }
+            }
+        }
+        Ok(questions)
     }
 
     async fn stored_approvals(
@@ -191,10 +234,22 @@ impl Member {
             && known.searched.replace(it.clone()).as_ref() != Some(it)
         {
             let request = JoinedUserRequest { heads, server: it.name.clone() };
-            if let Some(user) = self.resident_answer("joined_user", &request).await? {
+            let prove = async |users: Vec<Option<String>>| {
+                let keys =
+                    Vec::from_iter(users.into_iter().flatten().map(|it| (MEMBER.into(), it)));
+                if keys.is_empty() {
+                    Ok(Vec::new())
+                } else {
+                    self.proven_entries(&at, hash, &keys).await
+                }
+            };
+            known
+                .events
+                .extend(prove(vec![self.resident_answer("joined_user", &request).await?]).await?);
+            if !known.has_joined_user(&view, it) {
                 known
                     .events
-                    .extend(self.proven_entries(&at, hash, &[(MEMBER.into(), user)]).await?);
+                    .extend(prove(self.witness_answers("joined_user", &request).await?).await?);
             }
         }
         server.take_if(|it| !known.has_joined_user(&view, it));
@@ -208,14 +263,36 @@ impl Member {
     async fn resident_answer<T: DeserializeOwned>(
         &self,
         endpoint: &str,
-        body: &impl Serialize,
+        body: &(impl Serialize + Sync),
     ) -> Result<T, MemberError> {
-        let ask = |resident| {
-            let request = self.post(&resident, endpoint, body);
-            let sending = request.max_response_bytes(MAX_JUDGED * (MAX_EVENT_BYTES + 2)).send();
-            async { Ok(sending.await?.json().await?) }
-        };
-        Ok(self.ask_residents(&[], ask).await?.1)
+        Ok(self.ask_residents(&[], |it| self.answer_of(it, endpoint, body).err_into()).await?.1)
+    }
+
+    /// The answers of `threshold` witnesses, of which one is honest. They need not be alike.
+    async fn witness_answers<T: DeserializeOwned>(
+        &self,
+        endpoint: &str,
+        body: &(impl Serialize + Sync),
+    ) -> Result<Vec<T>, MemberError> {
+        let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
+        let requests = Requests::new(trusted.collect(), usize::MAX, |witness| async move {
+            self.require_voice(&witness).await?;
+            self.answer_of(witness, endpoint, body).await
+        });
+        let answers = requests.until_alike(self.policy.threshold(), |_, _| true).await;
+        let silence =
+            || MemberError::unanswered("too few of this server's witnesses have answered");
+        answers.map(|(last, others)| others.into_iter().chain([last]).collect()).ok_or_else(silence)
+    }
+
+    async fn answer_of<T: DeserializeOwned>(
+        &self,
+        resident: ServerName,
+        endpoint: &str,
+        body: &(impl Serialize + Sync),
+    ) -> Result<T, ClientError> {
+        let request = self.post(&resident, endpoint, body);
+        request.max_response_bytes(MAX_JUDGED * (MAX_EVENT_BYTES + 2)).send().await?.json().await
     }
 }
 

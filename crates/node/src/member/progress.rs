@@ -103,6 +103,11 @@ pub(super) struct Progress {
     /// one, nothing about a policy server is looked up.
     #[serde(default)]
     pub has_policy: Option<bool>,
+    /// How often a gap has opened, and how often it had when the state was last proven to lack such an entry.
+    #[serde(default)]
+    pub gaps_opened: u64,
+    #[serde(default)]
+    pub no_policy_after_gaps: Option<u64>,
     /// Whether it has obeyed or may have missed a redaction, whose target may lie in a damaged copy of the database.
     #[serde(default)]
     pub has_erased: bool,
@@ -181,6 +186,8 @@ impl Progress {
             last_readable: None,
             earlier_epochs: Vec::new(),
             has_policy: beginning.has_policy,
+            gaps_opened: 0,
+            no_policy_after_gaps: None,
             has_erased: false,
             outdates_state_files: false,
             own: OwnTips::default(),

@@ -233,9 +233,18 @@ impl Syncing {
         sync
     }
 
+    /// Whoever has set the limit gives the join up.
+    fn require_within_limit(&self, room: &RoomHandle) -> Result<(), JobError> {
+        match self.context().partial_rooms.is_over_limit(room.room_id(), room.summary().resolved) {
+            true => Err(JobError::unavailable("the room is over `client.fetched_events`")),
+            false => Ok(()),
+        }
+    }
+
     /// Records that a room has all its history, which has come by other means than a sync. Returns
     /// once the room serves.
     pub async fn declare_whole(&self, room: &RoomHandle) -> Result<(), JobError> {
+        self.require_within_limit(room)?;
         room.mark_whole().await?;
         self.room(room).wake.notify_one();
         let mut summary = room.watch();

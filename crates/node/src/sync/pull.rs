@@ -427,6 +427,7 @@ impl<'a> Driver<'a> {
 
     async fn take_steps(&mut self) -> Result<Ending, StepError> {
         while let Some(step) = self.pull.poll_action() {
+            self.leader.syncing.require_within_limit(&self.sync.room)?;
             let answer = match step {
                 Step::Compare { lists_all } => self.compare(lists_all).await?,
                 Step::RequestTransfer => self.request_transfer().await?,

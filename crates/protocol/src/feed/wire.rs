@@ -165,6 +165,9 @@ pub enum Shown {
 pub struct UnapprovedRequest {
     /// Events that the member is about to show.
     pub events: Vec<EventId>,
+    /// Whether to list those that the present policy server has signed too, so that the member can check that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_signed: bool,
 }
 
 /// The body of `POST …/joined_user`. The response is a user ID, or null. Nothing proves it.

@@ -350,6 +350,19 @@ impl<L: Log> Room<L> {
         self.dag.history.get(state, key) == Some(position.event())
     }
 
+    /// For each type and state key that a state lacks, the newest accepted event with those before `end`.
+    pub fn without_entry_in(&mut self, state: StateId, end: Position) -> Vec<Position> {
+        let (state, mut newest) = (self.snapshot(state), std::collections::HashMap::new());
+        for at in Position::new(0).until(end) {
+            let history = &self.dag.history;
+            let key = history.key_at(at.event()).filter(|&key| history.get(state, key).is_none());
+            newest.extend(key.filter(|_| self.verdict_at(at).is_ok()).map(|key| (key, at)));
+        }
+        let mut positions = Vec::from_iter(newest.into_values());
+        positions.sort_unstable();
+        positions
+    }
+
     /// A whole state, in the order of type and state key.
     pub fn state(&mut self, state: StateId) -> Vec<(String, String, EventId)> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);

@@ -4,10 +4,11 @@ use std::convert::Infallible;
 
 use axum::body::Body;
 use futures::stream;
+use roomstate_certificate::At;
 use roomstate_certificate::chunk::Range;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
-use roomstate_node::member::{Chunk, Member, Proven};
+use roomstate_node::member::{Chunk, Member, MemberError, Proven};
 
 use super::answer::{AnswerQuery, Resolved};
 use super::place::Place;
@@ -75,14 +76,36 @@ pub(super) async fn history(
 
 /// One event, as JSON.
 pub(super) async fn event(member: &Member, id: EventId) -> Result<String, MatrixError> {
-    let event = member.event(id).await?;
+    let event = or_unknown(member, id, member.event(id).await).await?;
     member.note_link(&[id]).await?;
     Ok(event.pdu.to_json())
 }
 
 async fn prove(member: &Member, place: &Place) -> Result<Proven, MatrixError> {
     let Some(at) = place.spelt_out()? else { return Ok(member.current().await?) };
-    let proven = member.state_at(&at).await?;
+    let proven = match (&at, member.state_at(&at).await) {
+        (At::Event(id), outcome) => or_unknown(member, *id, outcome).await?,
+        (_, outcome) => outcome?,
+    };
     member.note_link(at.events()).await?;
     Ok(proven)
+}
+
+/// Witnesses that are asked to sign an event wait for it, and never deny it. If that was in vain, and they
+/// agree that the room's present does not lead to it, it is unknown, as it would be to a resident.
+async fn or_unknown<T>(
+    member: &Member,
+    id: EventId,
+    outcome: Result<T, MemberError>,
+) -> Result<T, MemberError> {
+    let Err(failure) = outcome else { return outcome };
+    let Some(present) = member.snapshot() else { return Err(failure) };
+    let is_unknown = member.ending().is_none()
+        && !member.is_restored()
+        && !member.status().stale
+        && member.unconfirmed_event(&id).is_none()
+        && member.stored_event(id).await?.is_none()
+        && member.linked_among(vec![id]).await?.is_none()
+        && member.ancestors_among(&[id], &present.heads).await.is_ok_and(|it| it.is_empty());
+    Err(if is_unknown { MemberError::UnknownEvent } else { failure })
 }

@@ -1,28 +1,28 @@
 //! What users' requests need from the server. They take the same paths as the operator's.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, stream};
-use roomstate_event::{EventId, Pdu, RoomId, ServerName, server_of};
-use roomstate_federation::{HostPort, MatrixError};
-use roomstate_matrix::{Change, Invite, MEMBER, change_through};
-use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use roomstate_certificate::At;
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::MatrixError;
+use roomstate_matrix::{Invite, MEMBER};
+use roomstate_node::join::JoinStatus;
 use roomstate_node::member::Member;
 use roomstate_node::own_users;
-use roomstate_node::rooms::{membership_of, other_servers, remaining_without_us};
+use roomstate_node::rooms::{membership_of, other_servers};
 use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
+use roomstate_protocol::Timers;
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
+use super::client_joins::{basis_of, join, until_in_force};
 use super::place::Place;
 use super::rooms::send_event;
-use super::{fetch_limit, stranded_invites};
+use super::stranded_invites;
 use crate::Server;
-
-/// Without witnesses, a client's join waits this long for the room's history. After that, the room comes with a later sync.
-const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(20);
 
 type Outcome<T> = BoxFuture<'static, Result<T, MatrixError>>;
 
@@ -186,23 +186,15 @@ impl roomstate_client::Host for UserHost {
                 };
                 return Ok(Some(room.run(Priority::Live, search).await?));
             };
-            // A membership that has ended can prove nothing any more, and must not lock an account for good.
-            if member.ending().is_some() {
-                return Ok(None);
-            }
-            let mut entry = member.entry(MEMBER, &user).await?;
-            while let Some(event) = entry {
-                if event.sender() == user && event.origin_server_ts() < ts {
-                    return Ok(Some(true));
+            let search = has_acted_on_member(&member, &user, ts);
+            match member.ending() {
+                None => search.await,
+                // Residents may refuse a removed server for good, which must not lock an account.
+                Some(_) => {
+                    let outcome = timeout(Timers::DEFAULT.feed.member_stale, search).await;
+                    Ok(outcome.ok().and_then(|it| it.ok()?))
                 }
-                let cited = event.auth_events().iter().map(|id| member.event(*id));
-                let mut cited = futures::future::try_join_all(Vec::from_iter(cited))
-                    .await?
-                    .into_iter()
-                    .map(|it| it.pdu);
-                entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(&user));
             }
-            Ok(Some(false))
         })
     }
 
@@ -254,150 +246,28 @@ async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixErr
     Ok(Present { heads: place.at.events().into(), room: place.room, status })
 }
 
-/// A member's state has its own events only once its feed has brought them back.
-async fn until_in_force(server: &Server, room_id: &RoomId, sender: &str) {
-    if let Some(member) = server.members.taking_part(room_id) {
-        member.until_events_are_fed(sender).await;
-    }
-}
-
-fn basis_of(server: &Server, room_id: &RoomId) -> JoinBasis {
-    match server.joins.get(room_id).ok().and_then(|join| join.status()) {
-        Some(JoinStatus { basis, assumes, witnesses, chosen_by, .. }) => {
-            JoinBasis { basis, assumes, witnesses, chosen_by }
+/// Follows a user's memberships back from the newest state that a member may read, if there is one.
+async fn has_acted_on_member(
+    member: &Member,
+    user: &str,
+    before_ts: i64,
+) -> Result<Option<bool>, MatrixError> {
+    let mut entry = match (member.ending(), member.snapshot()) {
+        (None, _) => member.entry(MEMBER, user).await?,
+        (Some(_), Some(last)) => {
+            let (at, key) = (At::heads(last.heads), [(MEMBER.into(), user.into())]);
+            let hash = last.state_hash.parse().map_err(MatrixError::internal)?;
+            member.proven_entries(&at, hash, &key).await?.pop()
         }
-        None => JoinBasis {
-            basis: "recomputed".into(),
-            assumes: JoinStatus::RECOMPUTED_ASSUMES.into(),
-            ..JoinBasis::default()
-        },
-    }
-}
-
-async fn join(
-    server: Arc<Server>,
-    room_id: RoomId,
-    draft: Draft,
-    mut via: Vec<ServerName>,
-) -> Result<JoinBasis, MatrixError> {
-    let held = server
-        .rooms
-        .get(&room_id)
-        .filter(|it| it.is_whole() && server.members.in_charge(&room_id).is_none());
-    let remaining = match &held {
-        Some(room) => room.run(Priority::Join, remaining_without_us).await?,
-        None => Vec::new(),
+        (Some(_), None) => return Ok(None),
     };
-    let is_in_room =
-        held.is_some() && remaining.is_empty() || server.members.taking_part(&room_id).is_some();
-    via.extend(server.matrix.inviters(&room_id, &draft.sender).into_iter().chain(remaining));
-    via.extend(
-        server
-            .joins
-            .get(&room_id)
-            .ok()
-            .and_then(|it| it.saved())
-            .into_iter()
-            .flat_map(|it| [it.status.sender].into_iter().chain(it.status.held_by)),
-    );
-    via.extend(server.matrix.creators_named_in_invites(&room_id, &draft.sender));
-    via.extend(server_of(&room_id).map(Into::into));
-    let mut contacts = Vec::new();
-    for name in via.into_iter().filter(|it| it != server.name() && HostPort::parse(it).is_some()) {
-        contacts
-            .extend((contacts.len() < MAX_CONTACTS && !contacts.contains(&name)).then_some(name));
+    while let Some(event) = entry {
+        if event.sender() == user && event.origin_server_ts() < before_ts {
+            return Ok(Some(true));
+        }
+        let cited = Vec::from_iter(event.auth_events().iter().map(|id| member.event(*id)));
+        let mut cited = try_join_all(cited).await?.into_iter().map(|it| it.pdu);
+        entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(user));
     }
-    let is_made = match is_in_room {
-        true => match send_event(&server, &room_id, draft.clone(), None, false).await {
-            // Another server may be able to authorise a restricted join.
-            Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
-                false
-            }
-            sent => {
-                sent?;
-                until_in_force(&server, &room_id, &draft.sender).await;
-                true
-            }
-        },
-        false => join_as_newcomer(&server, &room_id, &draft, &contacts).await?,
-    };
-    if !is_made {
-        let Draft { sender, content, .. } = &draft;
-        let joining = change_through(
-            &server.matrix,
-            &contacts,
-            &room_id,
-            sender,
-            Change::Join,
-            content,
-            None,
-        );
-        server.replicas().save_copies(&[joining.await?.0.to_json().into()]).await?;
-    }
-    Ok(basis_of(&server, &room_id))
-}
-
-/// Returns false if the room is held without ever having been joined, so that its events need no verifying.
-async fn join_as_newcomer(
-    server: &Arc<Server>,
-    room_id: &RoomId,
-    draft: &Draft,
-    via: &[ServerName],
-) -> Result<bool, MatrixError> {
-    server.rooms.require_not_deleted(room_id)?;
-    // A room that the operator has brought in has no limit.
-    let has_join = server.joins.get(room_id).is_ok_and(|it| it.status().is_some());
-    let mut is_new = !has_join && server.rooms.get(room_id).is_none();
-    if is_new && server.settings().witnesses.servers.is_empty() {
-        fetch_limit::require_not_too_large(server, room_id).await?;
-    }
-    let request = JoinRequest { user: Some(draft.sender.clone()), via: via.into(), until: None };
-    let statuses = match server.joins.join(Arc::new(server.matrix.clone()), room_id, request).await
-    {
-        Err(JoinError::Held) => return Ok(false),
-        Err(JoinError::Contacts) => {
-            return Err(MatrixError::not_found(
-                "no server is known to be in that room: join by alias, or give `via`",
-            ));
-        }
-        Err(JoinError::OtherUser { .. }) => {
-            is_new = false;
-            send_event(server, room_id, draft.clone(), None, false).await?;
-            server.joins.go_on(room_id, Stage::Verified).await?.boxed()
-        }
-        statuses => statuses?.boxed(),
-    };
-    if is_new {
-        fetch_limit::watch(server, room_id).await?;
-    }
-    // The verified join is signed before anything of the room is known, and has no display name.
-    let has_name = roomstate_event::json::get(&draft.content, "displayname").is_some();
-    let naming = match server.client_api.get().filter(|_| has_name) {
-        Some(clients) => Some(clients.owe_name(&draft.sender, room_id).await?),
-        None => None,
-    };
-    server.replicas().save_records(None).await?;
-    let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
-    let is_member = server.members.taking_part(&room_id).is_some();
-    let finishing = errors::detached(async move {
-        // A member's user can talk at once.
-        let statuses = if is_member { stream::empty().boxed() } else { statuses };
-        let last =
-            statuses.take_until(server.stop().requested()).fold(None, async |_, it| Some(it)).await;
-        if let Some(JoinStatus { error: Some(reason), .. }) = last {
-            fetch_limit::require_not_too_large(&server, &room_id).await?;
-            return Err(MatrixError::forbidden(reason));
-        }
-        let saved = server.joins.get(&room_id).ok().and_then(|it| it.saved());
-        if let Some(saved) = saved.filter(|it| !is_member && it.status.user == draft.sender)
-            && let Some(room) = server.rooms.get(&room_id)
-        {
-            roomstate_node::join::require_join_holds(&room, saved.events()?.0).await?;
-        }
-        if let Some(naming) = naming {
-            naming.send().await;
-        }
-        Ok(())
-    });
-    tokio::time::timeout(PATIENCE_FOR_HISTORY, finishing).await.unwrap_or(Ok(())).map(|()| true)
+    Ok(Some(false))
 }

@@ -61,6 +61,11 @@ impl Entry {
         }
     }
 
+    /// Whether it says nothing of a membership, as after damage to the index.
+    pub fn is_blank(&self) -> bool {
+        self.changed == 0
+    }
+
     pub fn has_been_joined(&self) -> bool {
         self.stays > 0
     }

@@ -20,10 +20,12 @@ use self::tables::Clock;
 use crate::extent::Extent;
 use crate::host::{Status, reason_of};
 use crate::mark::{Mark, OwnEntries};
-use crate::token::StreamToken;
+use crate::token::{StreamToken, SyncToken};
 
 /// How many of a room's marks are in memory. That serves whoever is in a long poll.
 const RECENT_MARKS: usize = 16;
+/// How many rooms a [`SyncToken`] names at most.
+const NAMED_IN_TOKENS: usize = 8;
 
 /// What has happened to a room or a user.
 pub(crate) enum Change {
@@ -53,6 +55,11 @@ impl UserRoom {
             Mark { serial: 0, number: 0, extent: Extent::default(), status, is_skipped: true };
         let held = Some((Membership::Join, EventId::from_bytes([0; 32])));
         Self { room_id, entry: Entry { held, ..Entry::default() }, mark: Some(mark.into()) }
+    }
+
+    /// A room of which nothing is left here but a user's token.
+    pub(crate) fn forgotten(room_id: RoomId) -> Self {
+        Self { room_id, entry: Entry::default(), mark: None }
     }
 
     pub(crate) fn is_joined(&self) -> bool {
@@ -143,19 +150,27 @@ impl Index {
     }
 
     /// The present point of the stream, and those of a user's rooms that may have news after a serial.
-    pub fn changed_since(&self, user: &str, serial: Option<u64>) -> (StreamToken, Vec<UserRoom>) {
+    pub fn changed_since(&self, user: &str, serial: Option<u64>) -> (SyncToken, Vec<UserRoom>) {
         let memory = self.0.memory.read();
         let has_news = |(room_id, entry): &(&RoomId, &Entry)| {
             let is_joined = entry.membership() == Membership::Join;
             let marked = memory.latest_mark(room_id).filter(|_| is_joined).map(|it| it.serial);
             Some(entry.changed).max(marked) > serial
         };
-        let rooms = memory.rooms_by_user.get(user).into_iter().flatten().filter(has_news);
+        let rooms = memory.rooms_by_user.get(user).into_iter().flatten();
+        let is_in = |it: &Entry| matches!(it.membership(), Membership::Join | Membership::Invite);
+        let mut present = Vec::from_iter(rooms.clone().filter(|it| is_in(it.1)));
+        present.sort_by_key(|it| std::cmp::Reverse(it.1.changed));
+        present.truncate(NAMED_IN_TOKENS);
         let Clock { run, serial } = memory.clock;
-        (
-            StreamToken { run, serial, follows_loss: false },
-            rooms.map(|(id, it)| memory.user_room(id, it)).collect(),
-        )
+        let token = SyncToken {
+            point: StreamToken { run, serial, follows_loss: false },
+            rooms: present
+                .into_iter()
+                .map(|it| (it.0.clone(), it.1.membership() == Membership::Invite))
+                .collect(),
+        };
+        (token, rooms.filter(has_news).map(|(id, it)| memory.user_room(id, it)).collect())
     }
 
     pub fn rooms_of(&self, user: &str) -> Vec<UserRoom> {

@@ -56,6 +56,11 @@ impl Users {
         }
     }
 
+    /// Follows the rooms from now on. The index then knows a user's rooms even if their own files lose the joins.
+    pub async fn follow(&self) -> Result<(), JobError> {
+        self.following().await.map(drop)
+    }
+
     /// Waits until every user sees all that a room has committed so far, or else gets a retry hint.
     pub async fn settle(&self, room_id: &RoomId) -> Result<(), JobError> {
         let _ = self.following().await?.settle(room_id).await;

@@ -201,10 +201,13 @@ impl Users {
         let member = self.host.member(room_id).filter(Member::is_in_charge);
         let newer = match (&member, self.rooms.get(room_id)) {
             (Some(member), _) if member.may_have_lost_users() => {
-                return Ok(Some(match is_joined {
-                    true => Doubt::Behind { is_join: true, failure },
-                    false => Doubt::MayHaveLost(failure),
-                }));
+                return Ok(Some(
+                    match is_joined || unmarked_on_member(member, user, false).await? == Some(true)
+                    {
+                        true => Doubt::Behind { is_join: true, failure },
+                        false => Doubt::MayHaveLost(failure),
+                    },
+                ));
             }
             (Some(member), _) => unmarked_on_member(member, user, is_joined).await?,
             (None, Some(room)) if !room.is_closed() => {

@@ -21,7 +21,7 @@ use crate::host::{Status, reason_of};
 use crate::index::{Change, Index, Membership, UserRoom};
 use crate::mark::Mark;
 use crate::span::{Known, Span, SpanOptions};
-use crate::token::StreamToken;
+use crate::token::SyncToken;
 use crate::view::member_key;
 use crate::visibility::seen_by;
 
@@ -33,7 +33,7 @@ const MAX_FAILURES: usize = 3;
 /// What is new for a user.
 pub struct News {
     /// Where to go on from.
-    pub next: StreamToken,
+    pub next: SyncToken,
     /// The rooms in which something has happened.
     pub rooms: Vec<RoomNews>,
     /// The user's [turn](Users::turn_of), to be kept for as long as the answer is in memory.
@@ -75,28 +75,30 @@ impl Users {
     pub async fn news(
         &self,
         user: &str,
-        (token, deadline): (Option<StreamToken>, Instant),
+        (token, deadline): (Option<SyncToken>, Instant),
         options: &SpanOptions,
         wanted: impl Fn(&UserRoom) -> bool,
     ) -> Result<News, JobError> {
         self.host.require_room_list()?;
         let following = self.following().await?;
         let index = &following.index;
-        let mut since = token
+        let (point, named) = token.map(|it| (it.point, it.rooms)).unzip();
+        let mut since = point
             .map_or(Since::Start, |it| index.serial_of(it).map_or(Since::Unknown, Since::Serial));
-        let follows_loss = since == Since::Unknown || token.is_some_and(|it| it.follows_loss);
+        let follows_loss = since == Since::Unknown || point.is_some_and(|it| it.follows_loss);
         self.settle_rooms_of(following, user, since).await;
         let unlisted = match since {
             Since::Serial(_) => Vec::new(),
-            _ => self.unlisted_rooms(user).await?,
+            _ => self.unlisted_rooms(user, named.unwrap_or_default()).await?,
         };
         let (mut changes, mut failures) = (index.watch(user), 0);
         loop {
             changes.mark_unchanged();
             let turn = self.turn_of(user).await?;
-            let (next, mut rooms) =
+            let (mut next, mut rooms) =
                 index.changed_since(user, since.serial().filter(|_| !options.whole_state));
-            let next = StreamToken { follows_loss, ..next };
+            next.point.follows_loss = follows_loss;
+            rooms.retain(|it| !it.entry.is_blank());
             for room in &unlisted {
                 if !rooms.iter().any(|it| it.room_id == room.room_id) {
                     rooms.push(room.clone());
@@ -121,7 +123,7 @@ impl Users {
                 return Ok(News { next, rooms, turn: Some(turn) });
             }
             drop(turn);
-            since = Since::Serial(next.serial);
+            since = Since::Serial(next.point.serial);
             tokio::select! {
                 Ok(()) = changes.changed() => {}
                 () = sleep_until(deadline) => return Ok(News { next, rooms, turn: None }),
@@ -153,9 +155,25 @@ impl Users {
     }
 
     /// A first answer is a list of the user's rooms. So it names those that the index lacks as unavailable.
-    async fn unlisted_rooms(&self, user: &str) -> Result<Vec<UserRoom>, JobError> {
+    /// It also takes back the rooms that are `named` by a token of a lost stream, and that have no sign of the user.
+    async fn unlisted_rooms(
+        &self,
+        user: &str,
+        mut named: Vec<(RoomId, bool)>,
+    ) -> Result<Vec<UserRoom>, JobError> {
         let mut rooms = Vec::new();
+        if !named.is_empty() {
+            let open = self.host.invites().await;
+            named.retain(|(id, _)| !open.iter().any(|it| it.user_id == user && it.room_id == *id));
+        }
         for (room_id, doubt) in self.doubts(user).await? {
+            // A stranger's token can name any room, and must not tell which one is in trouble.
+            match doubt {
+                Doubt::Joining | Doubt::Behind { .. } => named.retain(|it| it.0 != room_id),
+                Doubt::MayHaveLost(_) | Doubt::Unproven => {
+                    named.retain(|&(_, is_invite)| is_invite)
+                }
+            }
             match doubt {
                 Doubt::Behind { is_join: true, failure } => {
                     rooms.push(UserRoom::unavailable(room_id, failure));
@@ -166,6 +184,7 @@ impl Users {
                 }
             }
         }
+        rooms.extend(named.into_iter().map(|it| UserRoom::forgotten(it.0)));
         Ok(rooms)
     }
 
@@ -285,11 +304,7 @@ impl Users {
                 news.span = Some(Arc::new(span));
             }
             // The end of the last stay cannot be read, so the user is told that something is missing.
-            _ if entry.left > since.serial() => {
-                let mut span = Span::default();
-                span.is_limited = true;
-                news.span = Some(span.into());
-            }
+            _ if entry.left > since.serial() => news.span = Some(Span::missing().into()),
             _ => {}
         }
         let has_news =

@@ -181,6 +181,19 @@ pub(crate) trait View: Send {
     /// The entries that may differ between two extents, unless they are too many.
     async fn changed_keys(&mut self, from: &Extent, to: &Extent) -> Result<Option<Vec<Key>>>;
 
+    /// An event for each entry that some earlier state may have had, and that an extent's lacks, unless they are too many.
+    async fn former_entries(&mut self, extent: &Extent) -> Result<Option<Vec<Pdu>>>;
+
+    /// The same for entries whose events have left the history with an assumption.
+    fn withdrawn_entries(&mut self, _extent: &Extent) -> Result<Vec<Pdu>> {
+        Ok(Vec::new())
+    }
+
+    /// The last position whose event has an ancestor later on, among some that a timeline gives.
+    async fn last_early_event(&mut self, _given: &BTreeSet<usize>) -> Result<Option<usize>> {
+        Ok(None)
+    }
+
     /// The users in the state, the earliest first, each with whether it is joined or invited. None if the state has more than `most_entries`.
     async fn some_members(
         &mut self,

@@ -15,7 +15,7 @@ use roomstate_room::{Membership, Position, StateId};
 use super::facts::{Found, Goal, Hole, Key, Part, Result, Resumed, Slice, Step, View, unanswered};
 use super::past::Past;
 use crate::audience::{Audience, HISTORY_VISIBILITY};
-use crate::extent::{Extent, MAX_SEARCHED, MAX_WITHHELD};
+use crate::extent::{Extent, MAX_FORMER_ENTRIES, MAX_SEARCHED, MAX_WITHHELD};
 use crate::token::{PageToken, Place};
 
 /// Beyond this many changed entries, looking at the whole state costs no more.
@@ -297,9 +297,10 @@ impl View for ResidentView<'_> {
             let unhidden = self.room.present().unhidden(states, end);
             let whole =
                 self.late_events(from, to).into_iter().filter(|&it| self.room.key_at(it).is_none());
-            let is_limited = !unhidden.is_empty();
+            let has_unhidden = !unhidden.is_empty();
             let late =
                 whole.chain(unhidden).map(Position::index).chain(from.released_by(to)).collect();
+            let is_limited = has_unhidden || from.has_overtaken(&late);
             return Ok(Some(Resumed { from: from.clone(), late, is_limited }));
         };
         let handed_over = self.handed_over(former, from.print, from.end).filter(|_| !fed.has_gap);
@@ -476,6 +477,19 @@ impl View for ResidentView<'_> {
             }
         }
         Ok(Some(keys))
+    }
+
+    async fn former_entries(&mut self, extent: &Extent) -> Result<Option<Vec<Pdu>>> {
+        let state = self.state(extent)?;
+        let positions = self.room.without_entry_in(state, Position::new(extent.end));
+        let are_few = positions.len() <= MAX_FORMER_ENTRIES;
+        let events = positions.into_iter().map(|it| Ok(self.room.event_at(it)?.redacted()));
+        are_few.then(|| events.collect()).transpose()
+    }
+
+    fn withdrawn_entries(&mut self, extent: &Extent) -> Result<Vec<Pdu>> {
+        let state = self.state(extent)?;
+        self.room.withdrawn_entries(state)
     }
 
     async fn some_members(

@@ -6,6 +6,7 @@ mod members;
 mod own_events;
 mod policy_servers;
 mod privacy;
+mod reading;
 mod rooms;
 mod site;
 mod syncing;
@@ -59,6 +60,25 @@ fn text(value: &Value) -> String {
 
 fn in_room(room_id: &str, rest: &str) -> String {
     format!("/rooms/{}/{rest}", escape(room_id))
+}
+
+/// A route's path. A parameter takes the value whose name begins its own, or else that name.
+fn fill(route: &str, values: &[(&str, &String)]) -> String {
+    let fill = |part: &str| {
+        let value = values
+            .iter()
+            .find(|it| part.strip_prefix('{').is_some_and(|name| name.starts_with(it.0)));
+        escape(value.map_or(part.trim_matches(['{', '}']), |it| it.1)).to_string()
+    };
+    Vec::from_iter(route.split('/').map(fill)).join("/")
+}
+
+/// The first answer without a retry hint.
+#[track_caller]
+fn definite(mut ask: impl FnMut() -> Reply) -> Reply {
+    let mut reply = None;
+    eventually(|| !reply.insert(ask()).retry_after);
+    reply.unwrap()
 }
 
 fn bodies(events: &[Value]) -> Vec<String> {

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::thread;
 
+use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::escape;
 use serde_json::{Value, json};
 
 use super::site::Site;
-use super::{PASSWORD, Person, TOKEN, V3, in_room, ok, with_clients};
+use super::{PASSWORD, Person, TOKEN, V3, definite, fill, in_room, ok, with_clients};
 use crate::catching_up::{wipe, with_key_outside};
-use crate::harness::{Node, Reply, eventually};
+use crate::harness::{Node, Reply, eventually, room_path};
 use crate::scene::MEMBER;
 
 const ACL: &str = "m.room.server_acl";
@@ -25,6 +26,27 @@ fn try_act(who: &Person, room_id: &str, action: &str, target: &Person) -> Reply 
 
 fn redact(who: &Person, room_id: &str, id: &str) -> Reply {
     who.put(&in_room(room_id, &format!("redact/{}/1", escape(id))), json!({}))
+}
+
+/// Each with its method.
+fn writing_routes() -> BTreeSet<String> {
+    let routes = roomstate_client::endpoints().into_iter().filter_map(|(method, path)| {
+        // A filter is not stored, and the short paths of state are the same route.
+        let is_apart =
+            ["/filter", "{event_type}", "{event_type}/"].iter().any(|it| path.ends_with(it));
+        Some(format!("{method} {}", path.strip_prefix(V3)?))
+            .filter(|_| method != "GET" && !is_apart)
+    });
+    routes.collect()
+}
+
+fn write(
+    who: &Person,
+    (method, route): (&str, &str),
+    values: &[(&str, &String)],
+    body: &Value,
+) -> Reply {
+    who.request(method, &format!("{V3}{}", fill(route, values)), &body.to_string()).unwrap()
 }
 
 #[test]
@@ -70,29 +92,16 @@ fn no_write_and_no_retry_gets_a_final_answer_from_one_disk() {
         (&ada, "PUT", "/rooms/{room_id}/state/{event_type}/{state_key}", json!({}), 200),
         (&ada, "PUT", "/rooms/{room_id}/redact/{event_id}/{txn_id}", json!({}), 200),
     ];
-    let routes = roomstate_client::endpoints().into_iter().filter_map(|(method, path)| {
-        // A filter is not stored, and the short paths of state are the same route.
-        let is_apart =
-            ["/filter", "{event_type}", "{event_type}/"].iter().any(|it| path.ends_with(it));
-        Some(format!("{method} {}", path.strip_prefix(V3)?))
-            .filter(|_| method != "GET" && !is_apart)
-    });
-    assert_eq!(
-        BTreeSet::from_iter(routes),
-        writes.iter().map(|it| format!("{} {}", it.1, it.2)).collect()
-    );
+    assert_eq!(writing_routes(), writes.iter().map(|it| format!("{} {}", it.1, it.2)).collect());
     let send = |(who, method, route, body, _): &(&Person, &str, &str, Value, u16)| {
         let alias = format!("#{}:{}", if *method == "PUT" { "new" } else { "old" }, node.name);
-        let fill = |part| match part {
-            "{room_id}" | "{room_id_or_alias}" => &room_id,
-            "{room_alias}" => &alias,
-            "{user_id}" => &ada.user,
-            "{event_id}" => &said,
-            other => str::trim_matches(other, ['{', '}']),
-        };
-        let path =
-            Vec::from_iter(route.split('/').map(|it| escape(fill(it)).to_string())).join("/");
-        who.request(method, &format!("{V3}{path}"), &body.to_string()).unwrap()
+        let values = [
+            ("room_id", &room_id),
+            ("room_alias", &alias),
+            ("user_id", &ada.user),
+            ("event_id", &said),
+        ];
+        write(who, (method, route), &values, body)
     };
     let for_each_write = |check: &(dyn Fn(usize) + Sync)| {
         thread::scope(|scope| {
@@ -184,4 +193,128 @@ fn each_write_is_judged_by_what_it_cites_on_a_resident() {
 #[test]
 fn each_write_is_judged_by_what_it_cites_on_a_member() {
     each_write_is_judged_by_what_it_cites(Site::with_member());
+}
+
+/// The body of a route that makes events in a room, and whether it takes a moderator's power.
+fn room_write(route: &str, [member, banned, outsider]: [&str; 3]) -> Option<(Value, bool)> {
+    Some(match route.split_once(' ')?.1.trim_start_matches("/rooms/{room_id}") {
+        "/register"
+        | "/login"
+        | "/logout"
+        | "/logout/all"
+        | "/createRoom"
+        | "/directory/room/{room_alias}" => return None,
+        "/profile/{user_id}/displayname" => (json!({"displayname": outsider}), false),
+        "/join/{room_id_or_alias}" | "/join" | "/leave" | "/send/{event_type}/{txn_id}" => {
+            (json!({}), false)
+        }
+        "/invite" => (json!({"user_id": outsider}), true),
+        "/kick" | "/ban" => (json!({"user_id": member}), true),
+        "/unban" => (json!({"user_id": banned}), true),
+        "/state/{event_type}/{state_key}" | "/redact/{event_id}/{txn_id}" => (json!({}), true),
+        _ => panic!("this test does not know {route}"),
+    })
+}
+
+/// A user's events, each with whether it descends from one that `is_removal`.
+fn events_of(
+    site: &Site,
+    room_id: &str,
+    user: &str,
+    is_removal: impl Fn(&Pdu) -> bool,
+) -> Vec<bool> {
+    site.settle(room_id);
+    let export = site.home.get(&room_path(room_id, "export")).bytes;
+    let (mut later, mut found) = (BTreeSet::new(), Vec::new());
+    for line in str::from_utf8(&export).unwrap().lines() {
+        let event = Pdu::parse(line.as_bytes(), RoomVersion::V12).unwrap();
+        let is_later = event.prev_events().iter().any(|it| later.contains(it));
+        later.extend((is_later || is_removal(&event)).then(|| event.id()));
+        found.extend((event.sender() == user).then_some(is_later));
+    }
+    found
+}
+
+fn each_write_races_a_removal(site: Site, is_ban: bool) {
+    let (ada, guests) = (Person::register(&site.home, "ada"), site.guests());
+    let [boss, helper] = ["boss", "helper"].map(|it| Person::register(guests, it));
+    let levels = |level| json!({"users": {&boss.user: 100, &helper.user: level}, "invite": 50, "events": {}});
+    for (number, route) in writing_routes().into_iter().enumerate() {
+        let others =
+            ["member", "banned", "outsider"].map(|it| guests.user(&format!("{it}{number}")));
+        let Some((body, needs_power)) = room_write(&route, others.each_ref().map(|it| &**it))
+        else {
+            continue;
+        };
+        let wishes = json!({"preset": "public_chat", "power_level_content_override": levels(50)});
+        let room_id =
+            &super::text(&ok(definite(|| ada.post("/createRoom", wishes.clone())))["room_id"]);
+        let said = &ada.say(room_id, "hello");
+        ok(ada.post(&in_room(room_id, "ban"), json!({"user_id": others[1]})));
+        site.bring_into(room_id, &ada);
+        ok(guests.in_room(
+            room_id,
+            "membership",
+            json!({"user_id": others[0], "membership": "join"}),
+        ));
+        for person in [&boss].into_iter().chain((!route.contains("/join")).then_some(&helper)) {
+            ok(definite(|| person.try_join(room_id)));
+        }
+        let events = || {
+            events_of(&site, room_id, &helper.user, |it| {
+                it.sender() == boss.user && it.state_key().is_some_and(|key| key != boss.user)
+            })
+        };
+        let before = events().len();
+        let attempt = |txn_id: &str| {
+            let txn_id = &format!("{txn_id}{number}");
+            let values = [
+                ("room_id", room_id),
+                ("user_id", &helper.user),
+                ("event_id", said),
+                ("txn_id", txn_id),
+                ("state_key", txn_id),
+            ];
+            definite(|| write(&helper, route.split_once(' ').unwrap(), &values, &body))
+        };
+        let remove = || match is_ban {
+            true => try_act(&boss, room_id, "ban", &helper),
+            false => boss.put(&in_room(room_id, "state/m.room.power_levels"), levels(0)),
+        };
+        let raced = thread::scope(|scope| {
+            scope.spawn(|| ok(definite(remove)));
+            attempt("raced")
+        });
+        let made = events().len() - before;
+        let may_make_none = route.ends_with("/leave") && is_ban || route.ends_with("/displayname");
+        match raced.status {
+            200 => {
+                assert!(made == 1 || made == 0 && may_make_none, "{route} has made {made} events")
+            }
+            403 => {
+                assert!(made == 0 || raced.json["event_id"].is_string(), "{route}: {}", raced.json)
+            }
+            _ => panic!("{route}: {}", raced.json),
+        }
+        let late = attempt("late");
+        match is_ban || needs_power {
+            true => {
+                assert!(!events().contains(&true), "{route} has made an event after the removal")
+            }
+            false => assert_eq!([raced.status, late.status], [200; 2], "{route}: {}", late.json),
+        }
+        assert_eq!(membership(&ada, room_id, &helper.user) == "ban", is_ban, "{route}");
+    }
+}
+
+#[test]
+fn each_write_races_a_ban_and_a_demotion_on_a_resident() {
+    [true, false].into_iter().for_each(|is_ban| each_write_races_a_removal(Site::alone(), is_ban));
+}
+
+#[test]
+fn each_write_races_a_ban_and_a_demotion_on_a_member() {
+    [true, false]
+        .into_iter()
+        .for_each(|is_ban| each_write_races_a_removal(Site::with_member(), is_ban));
 }

@@ -2,7 +2,7 @@
 
 mod pages;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -23,7 +23,7 @@ use super::facts::{
     unanswered,
 };
 use super::proofs::Proofs;
-use crate::extent::{Extent, FedState, MAX_SEARCHED, MAX_WITHHELD};
+use crate::extent::{Extent, FedState, MAX_FORMER_ENTRIES, MAX_SEARCHED, MAX_WITHHELD};
 use crate::token::Place;
 
 /// How many memberships of one user are followed back in search of a join.
@@ -53,17 +53,20 @@ impl<'a> MemberView<'a> {
         Ok(self.member.stored_events(positions.start as u64..positions.end as u64).await?)
     }
 
-    /// Those keys of the state events at some positions that are `wanted`, and whether events are missing there.
+    /// Those keys of the state events at some positions that are `wanted`, each with its newest event, and whether
+    /// events are missing there.
     async fn keys_at(
         &self,
         positions: Range<usize>,
         wanted: impl Fn(&Key) -> bool,
-    ) -> Result<(BTreeSet<Key>, bool)> {
+    ) -> Result<(BTreeMap<Key, EventId>, bool)> {
         let first = self.first_position();
-        let (mut keys, mut count) = (BTreeSet::new(), 0);
+        let (mut keys, mut count) = (BTreeMap::new(), 0);
         for start in (positions.start.max(first)..positions.end).step_by(STORED_AT_ONCE) {
             let stored = self.stored(start..positions.end.min(start + STORED_AT_ONCE)).await?;
-            keys.extend(stored.iter().filter_map(|it| key_of(&it.event.pdu)).filter(&wanted));
+            let keyed =
+                stored.iter().filter_map(|it| key_of(&it.event.pdu).zip(Some(it.event.pdu.id())));
+            keys.extend(keyed.filter(|it| wanted(&it.0)));
             count += stored.len();
         }
         Ok((keys, count < positions.len()))
@@ -259,7 +262,7 @@ impl View for MemberView<'_> {
         }
         let is_own = |key: &Key| key.0 == MEMBER && is_user_of(self.member.own_name(), &key.1);
         let (named, has_holes) = self.keys_at(earlier.map_or(0, |it| it.end)..end, is_own).await?;
-        users.extend(named.into_iter().map(|it| it.1));
+        users.extend(named.into_keys().map(|it| it.1));
         if has_holes || has_gap {
             users.extend(self.member.users_with_joins().await?);
         }
@@ -314,12 +317,9 @@ impl View for MemberView<'_> {
         to: &Extent,
         _: Option<&Member>,
     ) -> Result<Option<Resumed>> {
-        let is_limited = state_of(to)?.0.has_gap && from.end < to.end;
-        Ok(self.fits(from).then(|| Resumed {
-            from: from.clone(),
-            late: from.released_by(to).collect(),
-            is_limited,
-        }))
+        let late = from.released_by(to).collect();
+        let is_limited = state_of(to)?.0.has_gap && from.end < to.end || from.has_overtaken(&late);
+        Ok(self.fits(from).then(|| Resumed { from: from.clone(), late, is_limited }))
     }
 
     async fn events(
@@ -431,8 +431,23 @@ impl View for MemberView<'_> {
         if before == after {
             return Ok(Some(Vec::new()));
         }
-        let (known, _) = self.keys_at(from.end..to.end, |_| true).await?;
+        let known = self.keys_at(from.end..to.end, |_| true).await?.0.into_keys().collect();
         Ok(self.member.changed_keys([(&earlier, before), (&later, after)], known).await?)
+    }
+
+    async fn former_entries(&mut self, extent: &Extent) -> Result<Option<Vec<Pdu>>> {
+        let (mut newest, _) = self.keys_at(0..extent.end, |_| true).await?;
+        if newest.len() > MAX_FORMER_ENTRIES {
+            return Ok(None);
+        }
+        let entries = self.entries(extent, &Vec::from_iter(newest.keys().cloned())).await?;
+        newest.retain(|key, _| !entries.contains_key(key));
+        let mut events = Vec::new();
+        for id in newest.into_values() {
+            let stored = self.member.stored_event(id).await?.map(|it| it.event);
+            events.extend(stored.filter(|it| it.record.accepted).map(|it| it.pdu.redacted()));
+        }
+        Ok(Some(events))
     }
 
     async fn some_members(

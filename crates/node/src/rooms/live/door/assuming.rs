@@ -1,9 +1,11 @@
 //! The way in for assumptions, and their way out.
 
+use std::collections::HashSet;
+
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_room::assumed::{Assumption, Origin, Standing, Unchecked};
-use roomstate_room::{Position, Room, RoomError};
+use roomstate_room::{Position, Room, RoomError, StateId};
 use roomstate_store::Database;
 
 use super::{fetched_joins, queue};
@@ -13,6 +15,10 @@ use crate::{JobError, LiveRoom};
 /// It has one row from the request for a withdrawal until that has been done. That names the event from
 /// which on assumptions go, or else all do.
 const WITHDRAWAL_TABLE: &str = "withdraw assumptions";
+/// By a JSON pair of type and state key, a redacted state event that a withdrawal has taken out of the history.
+const WITHDRAWN_TABLE: &str = "withdrawn entries";
+/// One withdrawal notes so many, the newest first.
+const MAX_WITHDRAWN_NOTED: usize = 2048;
 
 impl LiveRoom {
     /// Like [`Room::assume_state`]. The events that wake are treated as any others that do.
@@ -50,11 +56,38 @@ impl LiveRoom {
         let Some(first) = self.position(&from).into_iter().chain(asked).min() else {
             return Ok(());
         };
+        self.note_withdrawn_entries(first)?;
         let first = self.id_at(first);
         keep_limits(&mut self.room)?;
         self.present().keep_restrictions()?;
         self.door.is_withdrawing = true;
         Ok(self.room.log_mut().put(WITHDRAWAL_TABLE, b"", first.as_bytes())?)
+    }
+
+    /// An event for each entry that clients may have got before a withdrawal, and that a state lacks.
+    pub fn withdrawn_entries(&mut self, state: StateId) -> Result<Vec<Pdu>, JobError> {
+        let (version, mut events) = (self.event_at(Position::FIRST)?.version(), Vec::new());
+        let read = |_: &[u8], json: &[u8]| events.extend(Pdu::parse_stored(json, version));
+        self.room.log_mut().each(WITHDRAWN_TABLE, read)?;
+        events.retain(|it| {
+            self.get(state, it.event_type(), it.state_key().unwrap_or_default()).is_none()
+        });
+        Ok(events)
+    }
+
+    fn note_withdrawn_entries(&mut self, first: Position) -> Result<(), JobError> {
+        let mut noted = HashSet::new();
+        for at in (0..self.len()).rev().map(Position::new) {
+            // The entries of an assumed state lie before its event.
+            let goes = at >= first && self.verdict_at(at).is_ok() || self.is_outlier_at(at);
+            let Some(key) = self.key_at(at).filter(|_| goes) else { continue };
+            let key = serde_json::json!(key).to_string();
+            if noted.len() < MAX_WITHDRAWN_NOTED && noted.insert(key.clone()) {
+                let event = self.event_at(at)?.redacted().to_json();
+                self.room.log_mut().put(WITHDRAWN_TABLE, key.as_bytes(), event.as_bytes())?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether the room is about to be read from disk again.

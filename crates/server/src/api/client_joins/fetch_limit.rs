@@ -1,6 +1,6 @@
 //! The limit on the history that a client's join has this server fetch, if no witness vouches for it.
 //!
-//! No contact's word on a room's size is taken. The join is watched instead, and given up at the limit.
+//! No contact's word on a room's size is taken. The pull stops at the limit, and the join is then given up.
 
 use std::sync::Arc;
 
@@ -34,17 +34,22 @@ pub(super) async fn require_not_too_large(
     )))
 }
 
+/// Keeps a room's history from coming beyond the limit, for as long as the result is held.
+pub(super) fn impose(server: &Server, room_id: &RoomId) -> Arc<u64> {
+    server.rooms.context().partial_rooms.limit(room_id, server.settings().client.fetched_events)
+}
+
 /// Holds a client's join to the limit, also across a restart.
 pub(super) async fn watch(server: &Arc<Server>, room_id: &RoomId) -> Result<(), JobError> {
     if fetching_join(server, room_id).is_some() {
         store(server, room_id, Some(0)).await?;
-        server.spawn(enforce(server.clone(), room_id.clone()));
+        server.spawn(enforce(server.clone(), impose(server, room_id), room_id.clone()));
     }
     Ok(())
 }
 
 /// Watches the joins that a restart has interrupted.
-pub(crate) async fn resume(server: Arc<Server>) {
+pub(super) async fn resume(server: Arc<Server>) {
     let list = server.records().run(|records| {
         let mut rooms = Vec::new();
         records.each(TABLE, |key, size| {
@@ -53,14 +58,15 @@ pub(crate) async fn resume(server: Arc<Server>) {
         Ok(rooms)
     });
     for room_id in list.await.unwrap_or_default() {
-        server.spawn(enforce(server.clone(), room_id));
+        server.spawn(enforce(server.clone(), impose(&server, &room_id), room_id));
     }
 }
 
-async fn enforce(server: Arc<Server>, room_id: RoomId) {
+async fn enforce(server: Arc<Server>, limit: Arc<u64>, room_id: RoomId) {
     while let Some(SavedJoin { status, residents, .. }) = fetching_join(&server, &room_id) {
-        let size = status.entries.max(status.events_fetched);
-        if size <= server.settings().client.fetched_events {
+        let held = server.rooms.get(&room_id).map_or(0, |it| it.summary().resolved as u64);
+        let size = status.entries.max(status.events_fetched).max(held);
+        if size <= *limit {
             tokio::time::sleep(Timers::DEFAULT.retry_hint).await;
             continue;
         }

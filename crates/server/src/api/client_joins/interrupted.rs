@@ -1,0 +1,109 @@
+//! A client's request to join, kept for as long as a contact may have a join of it that this server has not verified.
+
+use std::time::Duration;
+
+use roomstate_event::{RoomId, ServerName};
+use roomstate_federation::now_ms;
+use roomstate_matrix::MEMBER;
+use roomstate_node::{Condition, Draft, JobError};
+use roomstate_protocol::{Backoff, Timers};
+use serde::{Deserialize, Serialize};
+
+use crate::Server;
+
+/// Each [`Attempt`], by a JSON pair of its room ID and its user.
+const TABLE: &str = "client join attempts";
+/// For so long the contacts are asked.
+const LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    pub room_id: RoomId,
+    pub via: Vec<ServerName>,
+    user: String,
+    content: String,
+    asked_ms: i64,
+}
+
+impl Attempt {
+    /// It takes the place of the user's earlier one, and has that one's contacts too.
+    pub async fn begin(
+        server: &Server,
+        room_id: &RoomId,
+        draft: &Draft,
+        via: &[ServerName],
+    ) -> Result<Self, JobError> {
+        let (user, content) = (draft.sender.clone(), draft.content.clone());
+        let mut attempt =
+            Self { room_id: room_id.clone(), via: via.into(), user, content, asked_ms: now_ms() };
+        let earlier = attempt.stored(server).await?.into_iter().flat_map(|it| it.via);
+        attempt.via.extend(earlier.filter(|it| !via.contains(it)));
+        attempt.via.truncate(roomstate_node::join::MAX_CONTACTS);
+        let row = attempt.clone();
+        server
+            .records()
+            .run(move |it| it.put(TABLE, &row.key(), &serde_json::to_vec(&row)?))
+            .await?;
+        Ok(attempt)
+    }
+
+    pub async fn all(server: &Server) -> Vec<Self> {
+        let list = server.records().run(|records| {
+            let mut all = Vec::new();
+            records.each(TABLE, |_, row| all.extend(serde_json::from_slice::<Self>(row)))?;
+            Ok(all)
+        });
+        list.await.unwrap_or_default()
+    }
+
+    pub fn draft(&self) -> Draft {
+        Draft {
+            sender: self.user.clone(),
+            event_type: MEMBER.into(),
+            state_key: Some(self.user.clone()),
+            content: self.content.clone(),
+            condition: Condition::Join,
+        }
+    }
+
+    pub fn pauses() -> Backoff {
+        Backoff::gentle(&Timers::DEFAULT.matrix.invite_looks)
+    }
+
+    /// Asks the contacts until they tell, or the attempt is over.
+    pub async fn turns_out_taken(&self, server: &Server, pauses: &mut Backoff) -> bool {
+        let Self { room_id, user, via, asked_ms, .. } = self;
+        let is_open = async || {
+            now_ms() - asked_ms < LIFETIME.as_millis() as i64
+                && self.stored(server).await.is_ok_and(|it| it.as_ref() == Some(self))
+                && server.joins.has_unverified(room_id, user).await.unwrap_or(false)
+        };
+        while is_open().await {
+            let pause = pauses.fail(&mut rand::rng());
+            tokio::time::sleep(pause).await;
+            if let Some(is_taken) = server.joins.is_unverified_taken(room_id, user, via).await {
+                return is_taken && is_open().await;
+            }
+        }
+        false
+    }
+
+    pub async fn end(self, server: &Server) {
+        let delete = server.records().run(move |records| {
+            let is_newest = records.get(TABLE, &self.key())? == Some(serde_json::to_vec(&self)?);
+            if is_newest { records.delete(TABLE, &self.key()) } else { Ok(()) }
+        });
+        // Only the disk can fail here, and that stops the server.
+        let _ = delete.await;
+    }
+
+    async fn stored(&self, server: &Server) -> Result<Option<Self>, JobError> {
+        let key = self.key();
+        let row = server.records().run(move |it| it.get(TABLE, &key)).await?;
+        Ok(row.and_then(|it| serde_json::from_slice(&it).ok()))
+    }
+
+    fn key(&self) -> Vec<u8> {
+        serde_json::json!([self.room_id, self.user]).to_string().into()
+    }
+}

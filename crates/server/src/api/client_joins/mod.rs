@@ -1,0 +1,202 @@
+//! The joins that Matrix clients ask for.
+
+mod fetch_limit;
+mod interrupted;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use roomstate_event::{RoomId, ServerName, server_of};
+use roomstate_federation::{HostPort, MatrixError};
+use roomstate_matrix::{Change, change_through};
+use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
+use roomstate_node::rooms::remaining_without_us;
+use roomstate_node::{Draft, Priority, errors};
+use roomstate_users::JoinBasis;
+
+use self::interrupted::Attempt;
+use super::rooms::send_event;
+use crate::Server;
+
+/// Without witnesses, a client's join waits this long for the room's history. After that, the room comes with a later sync.
+const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(20);
+/// Each try can cost a room's history, and it is a contact's word that brings it about.
+const MAX_UNASKED_TRIES: usize = 8;
+
+/// Takes up what a restart has interrupted.
+pub(crate) async fn resume(server: Arc<Server>) {
+    fetch_limit::resume(server.clone()).await;
+    for attempt in Attempt::all(&server).await {
+        server.spawn(finish_if_taken(server.clone(), attempt));
+    }
+}
+
+/// Goes on with a join that has not been verified, once a contact says that the room has its user by it.
+/// That user could not do so itself: its invite is used up, and it may know no server of the room.
+async fn finish_if_taken(server: Arc<Server>, attempt: Attempt) {
+    let mut pauses = Attempt::pauses();
+    for _ in 0..MAX_UNASKED_TRIES {
+        if !attempt.turns_out_taken(&server, &mut pauses).await {
+            break;
+        }
+        let _ = join_as_newcomer(&server, &attempt.room_id, &attempt.draft(), &attempt.via).await;
+    }
+    attempt.end(&server).await;
+}
+
+/// A member's state has its own events only once its feed has brought them back.
+pub(super) async fn until_in_force(server: &Server, room_id: &RoomId, sender: &str) {
+    if let Some(member) = server.members.taking_part(room_id) {
+        member.until_events_are_fed(sender).await;
+    }
+}
+
+pub(super) fn basis_of(server: &Server, room_id: &RoomId) -> JoinBasis {
+    match server.joins.get(room_id).ok().and_then(|join| join.status()) {
+        Some(JoinStatus { basis, assumes, witnesses, chosen_by, .. }) => {
+            JoinBasis { basis, assumes, witnesses, chosen_by }
+        }
+        None => JoinBasis {
+            basis: "recomputed".into(),
+            assumes: JoinStatus::RECOMPUTED_ASSUMES.into(),
+            ..JoinBasis::default()
+        },
+    }
+}
+
+pub(super) async fn join(
+    server: Arc<Server>,
+    room_id: RoomId,
+    draft: Draft,
+    mut via: Vec<ServerName>,
+) -> Result<JoinBasis, MatrixError> {
+    let held = server
+        .rooms
+        .get(&room_id)
+        .filter(|it| it.is_whole() && server.members.in_charge(&room_id).is_none());
+    let remaining = match &held {
+        Some(room) => room.run(Priority::Join, remaining_without_us).await?,
+        None => Vec::new(),
+    };
+    let is_in_room =
+        held.is_some() && remaining.is_empty() || server.members.taking_part(&room_id).is_some();
+    via.extend(server.matrix.inviters(&room_id, &draft.sender).into_iter().chain(remaining));
+    via.extend(
+        server
+            .joins
+            .get(&room_id)
+            .ok()
+            .and_then(|it| it.saved())
+            .into_iter()
+            .flat_map(|it| [it.status.sender].into_iter().chain(it.status.held_by)),
+    );
+    via.extend(server.matrix.creators_named_in_invites(&room_id, &draft.sender));
+    via.extend(server_of(&room_id).map(Into::into));
+    let mut contacts = Vec::new();
+    for name in via.into_iter().filter(|it| it != server.name() && HostPort::parse(it).is_some()) {
+        contacts
+            .extend((contacts.len() < MAX_CONTACTS && !contacts.contains(&name)).then_some(name));
+    }
+    let is_made = match is_in_room {
+        true => match send_event(&server, &room_id, draft.clone(), None, false).await {
+            // Another server may be able to authorise a restricted join.
+            Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
+                false
+            }
+            sent => {
+                sent?;
+                until_in_force(&server, &room_id, &draft.sender).await;
+                true
+            }
+        },
+        false => {
+            let attempt = Attempt::begin(&server, &room_id, &draft, &contacts).await?;
+            let outcome = join_as_newcomer(&server, &room_id, &draft, &contacts).await;
+            server.spawn(finish_if_taken(server.clone(), attempt));
+            outcome?
+        }
+    };
+    if !is_made {
+        let Draft { sender, content, .. } = &draft;
+        let joining = change_through(
+            &server.matrix,
+            &contacts,
+            &room_id,
+            sender,
+            Change::Join,
+            content,
+            None,
+        );
+        server.replicas().save_copies(&[joining.await?.0.to_json().into()]).await?;
+    }
+    Ok(basis_of(&server, &room_id))
+}
+
+/// Returns false if the room is held without ever having been joined, so that its events need no verifying.
+async fn join_as_newcomer(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    draft: &Draft,
+    via: &[ServerName],
+) -> Result<bool, MatrixError> {
+    server.rooms.require_not_deleted(room_id)?;
+    // A room that the operator has brought in has no limit.
+    let has_join = server.joins.get(room_id).is_ok_and(|it| it.status().is_some());
+    let mut is_new = !has_join && server.rooms.get(room_id).is_none();
+    if is_new && server.settings().witnesses.servers.is_empty() {
+        fetch_limit::require_not_too_large(server, room_id).await?;
+    }
+    // The history may come at once. Whether the limit applies is known only after stage 1.
+    let limit = is_new.then(|| fetch_limit::impose(server, room_id));
+    let request = JoinRequest { user: Some(draft.sender.clone()), via: via.into(), until: None };
+    let statuses = match server.joins.join(Arc::new(server.matrix.clone()), room_id, request).await
+    {
+        Err(JoinError::Held) => return Ok(false),
+        Err(JoinError::Contacts) => {
+            return Err(MatrixError::not_found(
+                "no server is known to be in that room: join by alias, or give `via`",
+            ));
+        }
+        Err(JoinError::OtherUser { .. }) => {
+            is_new = false;
+            send_event(server, room_id, draft.clone(), None, false).await?;
+            server.joins.go_on(room_id, Stage::Verified).await?.boxed()
+        }
+        statuses => statuses?.boxed(),
+    };
+    if is_new {
+        fetch_limit::watch(server, room_id).await?;
+    }
+    drop(limit);
+    // The verified join is signed before anything of the room is known, and has no display name.
+    let has_name = roomstate_event::json::get(&draft.content, "displayname").is_some();
+    let naming = match server.client_api.get().filter(|_| has_name) {
+        Some(clients) => Some(clients.owe_name(&draft.sender, room_id).await?),
+        None => None,
+    };
+    server.replicas().save_records(None).await?;
+    let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
+    let is_member = server.members.taking_part(&room_id).is_some();
+    let finishing = errors::detached(async move {
+        // A member's user can talk at once.
+        let statuses = if is_member { stream::empty().boxed() } else { statuses };
+        let last =
+            statuses.take_until(server.stop().requested()).fold(None, async |_, it| Some(it)).await;
+        if let Some(JoinStatus { error: Some(reason), .. }) = last {
+            fetch_limit::require_not_too_large(&server, &room_id).await?;
+            return Err(MatrixError::forbidden(reason));
+        }
+        let saved = server.joins.get(&room_id).ok().and_then(|it| it.saved());
+        if let Some(saved) = saved.filter(|it| !is_member && it.status.user == draft.sender)
+            && let Some(room) = server.rooms.get(&room_id)
+        {
+            roomstate_node::join::require_join_holds(&room, saved.events()?.0).await?;
+        }
+        if let Some(naming) = naming {
+            naming.send().await;
+        }
+        Ok(())
+    });
+    tokio::time::timeout(PATIENCE_FOR_HISTORY, finishing).await.unwrap_or(Ok(())).map(|()| true)
+}
