@@ -9,7 +9,8 @@
 **Fix.** It has 256. That moves the limit, and does not remove it.
 
 **What else was weighed.** A list without a bound would cost that for each of thousands of newcomers in a storm, and one of so many is always gone.
+A cut list could give way to all the servers that the state names. But a stranger who has filled the list could then hide the join of the one honest resident, and all that it holds.
 
-**Test.** The scenario `loss-beside-many-residents-needs-no-operator`.
+**Test.** The scenario `loss-beside-many-residents-needs-no-operator`. `loss-beside-over-256-residents-needs-no-operator` is expected to fail.
 
 **Cost.** Each of those holds its room up for some fsyncs when it first comes.

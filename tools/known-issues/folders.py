@@ -2,10 +2,21 @@
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from lib.federation import API, escape, in_room, require_alike, start_all
+from lib.federation import (
+    API,
+    GANG,
+    escape,
+    in_room,
+    patiently,
+    require_alike,
+    start_all,
+)
+from lib.hostile import Hostile
 from lib.members import Links
 from lib.operating import Operated, replicas
+from lib.replicas import until_out
 from lib.scenarios import (
     CONTROL,
     FOLDER,
@@ -204,6 +215,77 @@ def survivor_does_not_catch_up_with_an_old_folder():
     throughout(10, check)
 
 
-run([deletion_counts_a_send_that_races_it, whole_import_in_the_old_place_needs_no_operator, old_import_in_the_old_place_waits,
+@must_hold
+def replica_that_had_called_another_out_catches_up_too():
+    """C dies, and A and B take it out. A is cut off, and C returns, so writes wait, and the operator runs `accept-loss` on
+    B and C as the guide says. Those ban a user. A must not give the state from before that as the present, nor deny the ban.
+    In the control C never dies."""
+    links, group = Links(), replicas("ABC", flags=["--set=limits.replica_silence_ms=3000"])
+    a, b, c = group
+    with set_up():
+        links.attach(*group)
+        start_all(group)
+        b.set_membership(room := b.create(), user := f"@guest:{b.name}", "join")
+        require_alike(group, room)
+        if not CONTROL:
+            c.kill()
+            until_out(c, [a, b])
+        links.cut_off(a)
+        time.sleep(1)
+        if not CONTROL:
+            c.launch_until_alive()
+        time.sleep(5)
+        for server in b, c:
+            server.do("accept-loss")
+        ban = b.set_membership(room, user, "ban")
+        until_out(a, [b, c])
+        time.sleep(6)
+    present, at_ban = a.state(room), a.state(room, ban)
+    export = a.call(in_room(room, "export"))
+    require({present.status, at_ban.status, export.status} == {503},
+            f"both others call it out, and it answers {present.status} for the present, {at_ban.status} for the ban, and {export.status} for an export")
+
+
+@must_hold
+def half_of_four_replicas_gives_no_export():
+    """Four replicas are split into two pairs, for five times `replica_silence_ms`, and one pair bans a user. The other refuses
+    a backup, and must refuse an export too. In the control one replica is cut off alone."""
+    links, group = Links(), replicas("ABCD", flags=["--set=limits.replica_silence_ms=3000"])
+    a, b, c, _ = group
+    with set_up():
+        links.attach(*group)
+        start_all(group)
+        c.set_membership(room := c.create(), user := f"@guest:{c.name}", "join")
+        require_alike(group, room)
+        links.cut_off(a, *[b] * (not CONTROL))
+        time.sleep(1)
+        ban = c.set_membership(room, user, "ban")
+        time.sleep(15)
+    export = a.call(in_room(room, "export"))
+    require(export.status == 503, f"an export without the ban gets {export.status}, the ban {a.state(room, ban).status}, "
+                                  f"and a backup {a.call(f'{API}/backup').status}")
+
+
+def loss_beside_over_256_residents_needs_no_operator():
+    """260 servers have synced a room, and all are up. The restored one must catch up by itself. In the control there are 250."""
+    server, resident = servers = [Operated(it, flags=["--set=limits.sender_cpu_percent=100000"]) for it in "AB"]
+    start_all(servers)
+
+    def join_and_sync(number):
+        (other := Hostile(GANG[number % len(GANG)])).stock_reply = 404, {}, b'{"errcode":"M_NOT_FOUND"}'
+        require(patiently(60, lambda: other.try_join(server, room)[1]).status == 200, "a join is refused")
+        require(patiently(60, lambda: other.request(server, "GET", in_room(room, "heads"))).status == 200, "a sync is refused")
+    with set_up(), ThreadPoolExecutor(8) as pool:
+        resident.settle_in(room := server.create(), [server])
+        list(pool.map(join_and_sync, range(249 if CONTROL else 259)))
+        backup = server.backup()
+        require_alike(servers, room, server.say(room), 60)
+    server.restore(backup)
+    server.require_ready(40)
+
+
+run([half_of_four_replicas_gives_no_export,
+     replica_that_had_called_another_out_catches_up_too, loss_beside_over_256_residents_needs_no_operator,
+     deletion_counts_a_send_that_races_it, whole_import_in_the_old_place_needs_no_operator, old_import_in_the_old_place_waits,
      original_of_a_copy_is_old_on_default_settings, original_of_a_restored_backup_is_old, old_folder_brings_no_retired_key_back,
      room_can_be_joined_after_all_replicas_have_new_keys, survivor_does_not_catch_up_with_an_old_folder], seconds=300)

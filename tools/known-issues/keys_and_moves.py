@@ -334,10 +334,20 @@ def retired_key_of_a_pinned_document_signs_no_request():
 def move_forgets_no_retirement():
     """A replaces its key, and goes down. B has heard of the change, and is moved. It must still drop a new message that is pushed
     under A's old key. In the control B is only restarted."""
+    push_under_retired_key_after_a_move()
+
+
+@must_hold
+def move_forgets_no_retirement_without_notaries():
+    """The same in a room that names no notaries."""
+    push_under_retired_key_after_a_move(notaries=[])
+
+
+def push_under_retired_key_after_a_move(**wish):
     origin, server = pair = [Operated("A"), Operated("B")]
     start_all(pair)
     with set_up():
-        origin.settle_in(room := server.create(), [server])
+        origin.settle_in(room := server.ok("a new room", f"{API}/rooms", {"creator": server.user} | wish).json["room_id"], [server])
         (relay := matrix_server()).become_member(server, room)
         holder = holder_of_key(origin)
         replace_key(origin)
@@ -506,4 +516,5 @@ run([folder_from_before_a_copy_is_old,
      another_key_s_mark_hides_no_lost_machine, start_without_the_key_s_flag_retires_no_key, own_retired_key_reads_nothing,
      own_retired_key_pushes_no_event, banned_server_ends_no_loss_after_a_move, folder_from_before_a_move_is_old,
      move_without_room_notaries_keeps_every_event, retired_key_of_a_pinned_document_signs_no_request, move_forgets_no_retirement,
+     move_forgets_no_retirement_without_notaries,
      move_sends_what_was_queued, restore_pins_no_fetched_key, more_copies_than_replicas_stop_the_start, keys_add_passes_over_no_appointment])

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
+use roomstate_node::keys::ImportedKeys;
 use roomstate_protocol::keys::{KeyDocument, NotarisedKeys};
 use roomstate_room::Room;
 use roomstate_store::Database;
@@ -46,10 +47,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let documents = args.documents.as_ref().map(|file| {
         read_documents(file, &keys).with_context(|| format!("cannot use {}", file.display()))
     });
-    let mut documents = documents.transpose()?.flatten();
+    let Documents { notarised: mut documents, retirements } =
+        documents.transpose()?.unwrap_or_default();
     let mut event_keys = keys.clone();
     documents.iter().for_each(|(_, notarised)| event_keys.extend(notarised.event_keys()));
-    roomstate_node::preload(&args.data, keys.clone(), |log| {
+    roomstate_node::preload(&args.data, ImportedKeys { keys, retirements }, |log| {
         let imported = args.files.import_into(log, event_keys.clone())?;
         unresolved = imported.unresolved_len();
         let mut room = imported.room.context("the file has no create event under a known key")?;
@@ -69,8 +71,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if unresolved == 0 { ExitCode::SUCCESS } else { NOT_YET_RESOLVABLE.into() })
 }
 
-/// The create event's ID and what its notaries have signed, unless it names none.
-fn read_documents(file: &Path, own_keys: &Keys) -> Result<Option<(EventId, NotarisedKeys)>> {
+#[derive(Default)]
+struct Documents {
+    /// The create event's ID and what its notaries have signed, unless it names none.
+    notarised: Option<(EventId, NotarisedKeys)>,
+    retirements: Vec<KeyDocument>,
+}
+
+fn read_documents(file: &Path, own_keys: &Keys) -> Result<Documents> {
     let text = String::from_utf8(crate::files::read(file)?)?;
     let mut lines = text.lines();
     let json = lines.next().unwrap_or_default().as_bytes();
@@ -81,13 +89,17 @@ fn read_documents(file: &Path, own_keys: &Keys) -> Result<Option<(EventId, Notar
             .verify(own_keys)
             .context("before version 12, a create event needs a key from --keys")?;
     }
-    let Some(mut notarised) = NotarisedKeys::of(&create) else { return Ok(None) };
+    let notes = lines.clone().filter_map(KeyDocument::parse).filter(KeyDocument::is_note);
+    let retirements = notes.collect();
+    let Some(mut notarised) = NotarisedKeys::of(&create) else {
+        return Ok(Documents { notarised: None, retirements });
+    };
     for line in lines {
         if notarised.offer(line) {
             KeyDocument::parse(line).inspect(|document| _ = notarised.keep(document));
         }
     }
-    Ok(Some((create.id(), notarised)))
+    Ok(Documents { notarised: Some((create.id(), notarised)), retirements })
 }
 
 fn keep_notes(room: &mut Room<Database>, file: &Path, keys: &Keys) -> Result<()> {

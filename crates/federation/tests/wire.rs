@@ -49,7 +49,9 @@ fn node(seed: u8, notaries: &[&Node], settings: ClientSettings) -> Node {
     let client = Client::new(key_of(&name, seed), &settings).unwrap();
     let saved = Arc::<Mutex<Vec<_>>>::default();
     let disk = saved.clone();
-    let save = Box::new(move |name: &str, json: &str| disk.lock().push((name.into(), json.into())));
+    let save = Box::new(move |name: &str, json: Option<&str>| {
+        disk.lock().push((name.into(), json.unwrap().into()))
+    });
     let notaries = notaries.iter().map(|notary| notary.name.as_str().into()).collect();
     let keyring = Keyring::new(client.clone(), Keys::default(), notaries, save);
 

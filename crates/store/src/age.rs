@@ -63,7 +63,7 @@ pub(crate) fn check(
     is_key_used: bool,
 ) -> io::Result<()> {
     let signs = Signs {
-        is_new: !format::names_a_server(records)? || format::is_untried_twin(records)?,
+        is_new: !format::names_a_server(records)? || format::is_untried(records)?,
         has_rooms: !folder.room_files("db")?.is_empty(),
         is_older_than_noted: count.is_older_than_noted(format::take_age(records)?),
         is_key_used,
@@ -72,7 +72,7 @@ pub(crate) fn check(
     let others = if signs.age() == Age::Emptied { folder.other_notes() } else { Vec::new() };
     let has_running_twin = !others.is_empty() && others.iter().all(|(_, is_running)| *is_running);
     let age = Signs { has_running_twin, ..signs }.age();
-    format::set_untried_twin(records, age == Age::Twin)?;
+    format::set_untried(records, matches!(age, Age::Twin | Age::Moved))?;
     if !has_lost_everywhere(records)? {
         record_loss(folder, records, age)?;
     }

@@ -27,7 +27,7 @@ const TABLE: &str = "format";
 const STAMP: &[u8] = b"";
 const SERVER_NAME: &[u8] = b"server name";
 const AGE_BEFORE_IMPORTS: &[u8] = b"age before imports";
-const UNTRIED_TWIN: &[u8] = b"untried twin";
+const UNTRIED: &[u8] = b"untried twin";
 const NAME_OF_NOTES: &[u8] = b"name of notes";
 
 /// What `server.db` says of its format.
@@ -69,19 +69,19 @@ pub(crate) fn names_a_server(records: &mut Database) -> io::Result<bool> {
     Ok(records.get(TABLE, SERVER_NAME)?.is_some())
 }
 
-/// Whether only a running twin has excused the empty folder, and no server has listened on it yet.
-pub(crate) fn is_untried_twin(records: &mut Database) -> io::Result<bool> {
-    Ok(records.get(TABLE, UNTRIED_TWIN)?.is_some())
+/// Whether a running twin or a move has excused the new folder, and no server has listened on it yet.
+pub(crate) fn is_untried(records: &mut Database) -> io::Result<bool> {
+    Ok(records.get(TABLE, UNTRIED)?.is_some())
 }
 
-pub(crate) fn set_untried_twin(records: &mut Database, is_so: bool) -> io::Result<()> {
-    if is_so { records.put(TABLE, UNTRIED_TWIN, b"") } else { records.delete(TABLE, UNTRIED_TWIN) }
+pub(crate) fn set_untried(records: &mut Database, is_so: bool) -> io::Result<()> {
+    if is_so { records.put(TABLE, UNTRIED, b"") } else { records.delete(TABLE, UNTRIED) }
 }
 
 /// Records that the server has bound its ports. One that was started a second time by mistake, on
 /// another folder, does not get that far, and so does not pass for a twin once the first has stopped.
 pub fn note_listening(records: &mut Database) -> io::Result<()> {
-    set_untried_twin(records, false)
+    set_untried(records, false)
 }
 
 /// Keeps the folder's age as its server has left it. An import knows no note of that age, and its

@@ -15,7 +15,7 @@ type TableAndKey = (&'static str, Vec<u8>);
 /// The rows that have been put soon, and are not durable yet. They are numbered from 1.
 #[derive(Default)]
 struct Pending {
-    rows: BTreeMap<TableAndKey, (u64, Vec<u8>)>,
+    rows: BTreeMap<TableAndKey, (u64, Option<Vec<u8>>)>,
     newest: u64,
     saved: u64,
     required: u64,
@@ -63,7 +63,10 @@ impl Records {
             (pending.rows.clone(), pending.newest)
         };
         rows.iter()
-            .try_for_each(|((table, key), (_, value))| database.put(table, key, value))
+            .try_for_each(|((table, key), (_, value))| match value {
+                Some(value) => database.put(table, key, value),
+                None => database.delete(table, key),
+            })
             .inspect_err(|error| (self.0.on_failure)(error))?;
         Ok((database, newest))
     }
@@ -85,9 +88,14 @@ impl Records {
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
     pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+        self.change_soon(table, key, Some(value));
+    }
+
+    /// The same, or without a value a deletion.
+    pub fn change_soon(&self, table: &'static str, key: &[u8], value: Option<&[u8]>) {
         let pending = &mut *self.0.pending.lock();
         pending.newest += 1;
-        pending.rows.insert((table, key.into()), (pending.newest, value.into()));
+        pending.rows.insert((table, key.into()), (pending.newest, value.map(Into::into)));
     }
 
     /// Whether a row whose key begins like this has been [put soon](Self::put_soon), and is not durable yet.

@@ -1,11 +1,13 @@
 //! What is stored beside the events is copied to the replicas too, and comes back from them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::time::Duration;
 
 use roomstate_event::{EventId, Keys, SigningKey, Template};
 use roomstate_federation::escape;
 use roomstate_lab::loopback::Network;
+use roomstate_store::{Database, Store, copied};
 use serde_json::{Value, json};
 
 use crate::abusing::export;
@@ -46,7 +48,7 @@ fn damage_and_launch(node: &mut Node, file: &std::path::Path, text: &str) {
     node.signal("TERM");
     node.exit_status();
     // Opening a database moves all that its write-ahead log has into the file.
-    roomstate_store::Database::open(file).unwrap().close().unwrap();
+    Database::open(file).unwrap().close().unwrap();
     let mut bytes = fs::read(file).unwrap();
     let places =
         Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(text.as_bytes())));
@@ -247,7 +249,7 @@ fn an_assumption_stays_withdrawn_although_the_room_s_file_has_it_again() {
     let body = json!({"state": state}).to_string();
     assert_eq!(node.try_request("PUT", &path, &[], &body).unwrap().status, 200);
     node.kill();
-    let open = |node: &Node| roomstate_store::Database::open(&node.room_file()).unwrap();
+    let open = |node: &Node| Database::open(&node.room_file()).unwrap();
     let name = format!("state {at}").into_bytes();
     let row = open(&node).get("assumptions", &name).unwrap().unwrap();
     node.start();
@@ -275,7 +277,7 @@ fn an_assumption_stays_replaced_or_withdrawn_although_the_server_s_file_has_it_a
             assert_eq!(node.try_request(method, &path, &[], &body).unwrap().status, 200);
         };
         let listed = |node: &Node| text(node, &room_path(&room_id, "assumptions"));
-        let open = |node: &Node| roomstate_store::Database::open(&node.path("data/server.db"));
+        let open = |node: &Node| Database::open(&node.path("data/server.db"));
         change(&node, "PUT", &state);
         node.kill();
         let key = format!("{room_id}\0state {at}").into_bytes();
@@ -409,4 +411,91 @@ fn an_invite_can_be_declined_although_its_server_has_gone() {
     let leave = json!({"user_id": node.user("bo"), "membership": "leave"});
     assert_eq!(node.in_room(&room_id, "membership", leave).status, 502);
     assert_eq!(invites(&node).len(), 0);
+}
+
+/// Each of a stopped server's own copied rows, by its table.
+fn copied_rows(node: &Node) -> BTreeMap<&'static str, BTreeSet<Vec<u8>>> {
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    let rows_of = |table| {
+        let mut rows = BTreeSet::new();
+        // A join's record changes with its status.
+        let add = |key: &[u8], value: &[u8]| {
+            rows.insert([key, if table == copied::JOINS { b"" } else { value }].concat());
+        };
+        records.each(table, add).unwrap();
+        (table, rows)
+    };
+    copied::TABLES.into_iter().map(rows_of).collect()
+}
+
+/// Has a server store a row of a table. Returns false if no request makes one.
+fn make_row(node: &Node, table: &str, host: &Node) -> bool {
+    let key = SigningKey::from_seed("gone.invalid", "a", rand::random());
+    let choice =
+        json!({"server": key.server(), "key_id": key.key_id(), "key": key.verifying_key()});
+    let decide = |action| node.post(&format!("{API}/keys/{action}"), &choice.to_string()).status;
+    match table {
+        copied::APPOINTMENTS => eventually(|| decide("appoint") == 200),
+        copied::APPROVALS => eventually(|| decide("approve") == 200),
+        copied::ASSUMPTIONS => {
+            let room_id = create(node, "public");
+            let state =
+                json!({"state": Vec::from_iter(export(node, &room_id).iter().map(|it| it.id()))});
+            let path =
+                room_path(&room_id, &format!("assumptions/state/{}", EventId::from_bytes([1; 32])));
+            eventually(|| {
+                node.try_request("PUT", &path, &[], &state.to_string()).unwrap().status == 200
+            });
+        }
+        copied::ENDED_MARKS | copied::ROOM_MARKS => {
+            let room_id = create(node, "public");
+            eventually(|| delete(node, &room_id) == 200);
+        }
+        copied::INVITES => {
+            let room_id = create(host, "invite");
+            eventually(|| invite(host, &room_id, &node.user("bo")) == 200);
+        }
+        copied::JOINS | copied::OWN_USERS => join(node, &create(host, "public"), host),
+        copied::OWN_KEYS => {}
+        copied::ACCOUNTS
+        | copied::ALIASES
+        | copied::RETIRED_TOKENS
+        | copied::CONVICTIONS
+        | copied::FRAUD_PROOFS
+        | copied::DELETED_ROOMS
+        | copied::PLANS => return false,
+        unknown => panic!("say here how a row of the copied table {unknown:?} is made"),
+    }
+    true
+}
+
+#[test]
+fn every_copied_table_outlasts_the_disks_of_three_replicas_in_turn() {
+    let (mut nodes, host) =
+        (start(federation(3, &Keys::default(), |_, _| true)), Node::new().started());
+    let mut before = Vec::new();
+    for node in &mut nodes {
+        let by_hand =
+            Vec::from_iter(copied::TABLES.into_iter().filter(|it| !make_row(node, it, &host)));
+        node.kill();
+        let store = Store::open(&node.path("data"), None, |_| ()).unwrap();
+        for table in by_hand {
+            store
+                .records
+                .transact(|it| copied::put(it, table, node.name.as_bytes(), b"{}"))
+                .unwrap();
+        }
+        drop(store);
+        before.push(copied_rows(node));
+        node.start();
+        node.wait_until_ready();
+    }
+    nodes.iter_mut().for_each(replace_disk);
+    nodes.iter_mut().for_each(Node::kill);
+    for (node, before) in nodes.iter().zip(before) {
+        let after = copied_rows(node);
+        for (table, rows) in before {
+            assert!(!rows.is_empty() && rows.is_subset(&after[table]), "{table} of {}", node.name);
+        }
+    }
 }

@@ -12,7 +12,7 @@ use roomstate_protocol::{Now, Time};
 
 use super::{KeyDocument, Keyring};
 
-/// The JSON of one server's documents. Each lists all earlier keys, so that allows for about 100 changes.
+/// The JSON of one server's documents. That allows for over 4,000 keys.
 const MAX_BYTES_PER_SERVER: usize = 32 * MAX_DOCUMENT_BYTES;
 /// A signature is checked against each key under its ID.
 const MAX_KEYS_PER_ID: usize = 32;
@@ -72,7 +72,10 @@ pub(super) enum Source {
 }
 
 pub(super) enum Put {
-    Stored,
+    /// In place of the documents with these names.
+    Stored {
+        dropped: Vec<String>,
+    },
     NothingNew,
     Full,
 }
@@ -152,7 +155,7 @@ impl Keyring {
         let is_held = self.0.archive.lock().of(document.server()).iter().any(is_held);
         // Which earlier keys we publish as our own is not for a replica to say.
         if !is_held && document.server() != self.own_name() {
-            (self.0.save)(&name, document.json());
+            (self.0.save)(&name, Some(document.json()));
             self.file(name, document, true);
         }
     }
@@ -290,27 +293,32 @@ impl Archive {
         if older.is_some_and(|older| older.valid_until_ms() >= document.valid_until_ms()) {
             return Put::NothingNew;
         }
+        let held = self.by_server.get(server);
+        let is_crowded = |it: &&Held| older.is_none() && !it.has_room_for(document, &[]);
+        let outdated =
+            held.filter(is_crowded).map(|it| it.outdated_by(name, document)).unwrap_or_default();
         let mut bytes = self.spare_bytes;
-        if self.by_server.get(server).is_none_or(|held| !held.is_needed) {
-            bytes = bytes + document.weight() - older.map_or(0, KeyDocument::weight);
+        if held.is_none_or(|held| !held.is_needed) {
+            let freed =
+                outdated.iter().map(|it| &it.document).chain(older).map(KeyDocument::weight);
+            bytes = bytes + document.weight() - freed.sum::<usize>();
         }
         // A few heavy documents would fill the store before any was evicted.
         let is_kept_out = document.weight() > MAX_PUBLISHED_BYTES && self.is_crowded();
         let limit = if is_kept_out { 0 } else { self.max_spare_bytes };
         let is_full = bytes > limit.max(self.spare_bytes) && !was_saved;
-        if is_full
-            || older.is_none()
-                && !self.by_server.get(server).is_none_or(|it| it.has_room_for(document))
+        if is_full || older.is_none() && !held.is_none_or(|it| it.has_room_for(document, &outdated))
         {
             tracing::warn!(server, "no room for another key document");
             return Put::Full;
         }
+        let dropped = Vec::from_iter(outdated.iter().map(|it| it.name.clone()));
         (self.spare_bytes, self.arrivals) = (bytes, self.arrivals + 1);
         let held = self.by_server.entry(server.into()).or_default();
         if !held.documents.iter().any(|filed| filed.name == name) {
             held.lookup = Lookup::Due;
         }
-        held.documents.retain(|filed| filed.name != name);
+        held.documents.retain(|filed| filed.name != name && !dropped.contains(&filed.name));
         let (name, document) = (name.to_owned(), document.clone());
         held.documents.push(Filed {
             name,
@@ -319,7 +327,7 @@ impl Archive {
             countersigned: Arc::default(),
         });
         held.arrival = self.arrivals;
-        Put::Stored
+        Put::Stored { dropped }
     }
 }
 
@@ -365,7 +373,34 @@ impl Filed {
 }
 
 impl Held {
-    fn has_room_for(&self, document: &KeyDocument) -> bool {
+    /// The documents that can go once a new one is here, because the rest from its kind of source list all
+    /// their keys as retired.
+    fn outdated_by(&self, name: &str, new: &KeyDocument) -> Vec<&Filed> {
+        let alike = || self.documents.iter().filter(|it| it.source() == Source::in_name(name));
+        let mut retired = BTreeMap::<_, usize>::new();
+        for listed in alike().map(|it| &it.document).chain([new]).flat_map(KeyDocument::keys) {
+            *retired.entry((&listed.id, listed.key.as_bytes())).or_default() +=
+                usize::from(listed.retired);
+        }
+        let mut outdated = Vec::new();
+        for filed in alike() {
+            let keys = || {
+                filed
+                    .document
+                    .keys()
+                    .iter()
+                    .map(|it| ((&it.id, it.key.as_bytes()), usize::from(it.retired)))
+            };
+            if keys().all(|(key, own)| retired[&key] > own) {
+                keys().for_each(|(key, own)| *retired.entry(key).or_default() -= own);
+                outdated.push(filed);
+            }
+        }
+        outdated
+    }
+
+    fn has_room_for(&self, document: &KeyDocument, without: &[&Filed]) -> bool {
+        let freed: usize = without.iter().map(|it| it.document.json().len()).sum();
         let mut known = Keys::default();
         for listed in self.documents.iter().flat_map(|filed| filed.document.keys()) {
             known.insert("", &listed.id, listed.key);
@@ -373,7 +408,7 @@ impl Held {
         let fits = |it: &ListedKey| {
             known.contains("", &it.id, &it.key) || known.with_id("", &it.id).len() < MAX_KEYS_PER_ID
         };
-        self.json_bytes() + document.json().len() <= MAX_BYTES_PER_SERVER
+        self.json_bytes() + document.json().len() - freed <= MAX_BYTES_PER_SERVER
             && document.keys().iter().all(fits)
     }
 
@@ -411,15 +446,17 @@ mod tests {
     #[test]
     fn a_server_may_change_its_key_many_times() {
         let (mut archive, mut retired) = (Archive::default(), Vec::new());
-        for number in 0..100 {
-            let own = SigningKey::from_seed("a.example", &format!("k{number}"), [number; 32]);
-            let document = KeyDocument::publishing(&own, &retired, 1).unwrap();
+        for number in 0..400 {
+            let own = SigningKey::from_seed("a.example", &format!("k{number}"), [number as u8; 32]);
+            let document = KeyDocument::publishing_newest(&own, retired.clone(), 1).unwrap();
+            assert!(document.json().len() <= MAX_PUBLISHED_BYTES);
             let put =
                 archive.put(&Source::Direct.name_for(&document), &document, false, Time::ZERO);
-            assert!(matches!(put, Put::Stored), "a new key is refused");
+            assert!(matches!(put, Put::Stored { .. }), "a new key is refused");
             let (id, key) = (own.key_id().into(), own.verifying_key());
-            retired.push(RetiredKey { id, key, expired_ms: 1 });
+            retired.push(RetiredKey { id, key, expired_ms: number });
         }
+        assert!(retired[..399].iter().all(|it| archive.has_retired("a.example", &it.id)));
     }
 
     fn key(id: &str, seed: u8) -> SigningKey {
@@ -430,7 +467,7 @@ mod tests {
         let document = document.unwrap();
         matches!(
             archive.put(&Source::Direct.name_for(&document), &document, false, now),
-            Put::Stored
+            Put::Stored { .. }
         )
     }
 
@@ -521,7 +558,7 @@ mod tests {
             let retired = |id| RetiredKey { id: format!("ed25519:{id}"), key, expired_ms: 1 };
             let retired = Vec::from_iter((0..old_keys).map(retired));
             let document = KeyDocument::publishing(&own, &retired, 1).unwrap();
-            matches!(archive.put("name", &document, false, Time::ZERO), Put::Stored)
+            matches!(archive.put("name", &document, false, Time::ZERO), Put::Stored { .. })
         };
         let keys = 150 * (0..400).filter(|&server| is_stored(server, 150)).count();
         assert!((1..DEFAULT_MAX_SPARE_BYTES / 1024).contains(&keys), "{keys}");

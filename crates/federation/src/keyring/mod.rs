@@ -12,6 +12,7 @@ mod borrow;
 mod fetch;
 mod hearsay;
 mod notary;
+mod retirements;
 mod staple;
 
 use std::collections::HashMap;
@@ -36,7 +37,8 @@ pub type KeyName = (String, String);
 
 /// Stores a document under a name, replacing what had that name, for [`Keyring::restore`] at
 /// the next start. It is called before the document's keys are used, and should return quickly.
-pub type SaveDocument = Box<dyn Fn(&str, &str) + Send + Sync>;
+/// Without a document, it deletes what had that name.
+pub type SaveDocument = Box<dyn Fn(&str, Option<&str>) + Send + Sync>;
 
 /// The keys that this server believes, and the means to learn more. Clones share everything.
 #[derive(Clone)]
@@ -59,9 +61,11 @@ struct Inner {
     appointments: Mutex<Vec<Appointment>>,
     /// By server and ID, when our own earlier keys, and the operator's retired ones, went out of use.
     retirements: RwLock<HashMap<String, HashMap<String, i64>>>,
+    /// The same by the word of an import.
+    imported_retirements: RwLock<HashMap<String, HashMap<String, i64>>>,
     archive: Mutex<Archive>,
-    /// The document that we publish. Every newcomer asks its witnesses for theirs.
-    own: Mutex<Option<KeyDocument>>,
+    /// The document that we publish, and how many keys we had retired. Every newcomer asks its witnesses for theirs.
+    own: Mutex<Option<(KeyDocument, usize)>>,
     fetches: Mutex<Fetches>,
     stapling: Stapling,
     save: SaveDocument,
@@ -89,6 +93,7 @@ impl Keyring {
             exclusive: RwLock::new(pinned),
             appointments: Mutex::default(),
             retirements: RwLock::default(),
+            imported_retirements: RwLock::default(),
             archive: Mutex::default(),
             own: Mutex::default(),
             fetches: Mutex::default(),
@@ -172,7 +177,9 @@ impl Keyring {
         let ids = event.signatures().filter(|it| it.server == signer).map(|it| it.key_id).collect();
         let sent_ms = event.origin_server_ts();
         let mut expired = self.0.archive.lock().expired_keys(signer, &ids, sent_ms);
-        for id in ids.iter().filter(|id| self.retirement(signer, id).is_some_and(|it| it < sent_ms))
+        for id in ids
+            .iter()
+            .filter(|id| self.retirement_for_events(signer, id).is_some_and(|it| it < sent_ms))
         {
             self.keys().with_id(signer, id).for_each(|key| _ = expired.insert(signer, id, *key));
         }
@@ -343,8 +350,12 @@ impl Keyring {
         }
         let mut archive = self.0.archive.lock();
         match archive.put(&name, &document, was_saved, now().time) {
-            Put::Stored if was_saved => {}
-            Put::Stored => (self.0.save)(&name, document.json()),
+            Put::Stored { dropped } => {
+                if !was_saved {
+                    (self.0.save)(&name, Some(document.json()));
+                }
+                dropped.iter().for_each(|name| (self.0.save)(name, None));
+            }
             Put::NothingNew => return true,
             Put::Full => return false,
         }

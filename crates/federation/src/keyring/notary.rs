@@ -155,13 +155,13 @@ impl Keyring {
         let retired: Vec<_> =
             self.keys().of(key.server()).filter(|it| it.0 != key.key_id()).map(retire).collect();
         let (valid_until_ms, mut own) = ((now / DAY_MS + 7) * DAY_MS, self.0.own.lock());
-        let is_fresh = |own: &KeyDocument| {
-            own.valid_until_ms() == valid_until_ms && own.keys().len() == retired.len() + 1
-        };
+        let count = retired.len();
+        let is_fresh =
+            |own: &(KeyDocument, _)| (own.0.valid_until_ms(), own.1) == (valid_until_ms, count);
         if !own.as_ref().is_some_and(is_fresh) {
-            *own = KeyDocument::publishing(key, &retired, valid_until_ms);
+            *own = KeyDocument::publishing_newest(key, retired, valid_until_ms).zip(Some(count));
         }
-        own.clone()
+        own.as_ref().map(|it| it.0.clone())
     }
 
     async fn notarise(&self, query: &Query, address: Option<IpAddr>) -> NotaryAnswer {

@@ -29,6 +29,7 @@ pub use self::room::verified::{Unverified, Verified};
 pub use self::room::{RoomKeys, save_documents};
 pub(crate) use self::seek::{DocumentPage, DocumentQuery, MAX_APPOINTMENTS};
 pub use self::status::{KeyStatus, WantedKey};
+pub use self::stored::ImportedKeys;
 pub(crate) use self::stored::pin_imported;
 pub use self::succession::create_successor;
 use crate::{Records, Settings};

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use anyhow::{Context as _, Result};
 use roomstate_event::{Keys, SigningKey};
-use roomstate_federation::{Client, KeySources, Keyring, now_ms};
+use roomstate_federation::{Client, KeyDocument, KeySources, Keyring, now_ms};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Database;
 use roomstate_store::Folder;
@@ -20,9 +20,25 @@ pub(super) const DOCUMENTS_TABLE: &str = "keys";
 const APPROVED_TABLE: &str = "approved";
 const PINNED_TABLE: &str = "pinned";
 const RETIRED_TABLE: &str = "retired";
+/// The [notes of retirements](KeyDocument::noting) that came with imports, as keys without values.
+const IMPORTED_RETIREMENTS_TABLE: &str = "imported retirements";
 /// The pinned keys are stored in pieces. SQLite copies a whole row whenever a search passes it, so
 /// one row with thousands of keys would slow down all the server's records.
 const PIECE_BYTES: usize = 1024;
+
+/// The keys that come with an import.
+pub struct ImportedKeys {
+    /// They count for events alone.
+    pub keys: Keys,
+    /// The exporting server's [notes](KeyDocument::noting) of those that are retired.
+    pub retirements: Vec<KeyDocument>,
+}
+
+impl From<Keys> for ImportedKeys {
+    fn from(keys: Keys) -> Self {
+        Self { keys, retirements: Vec::new() }
+    }
+}
 
 pub(super) fn open_keyring(
     settings: &Settings,
@@ -57,8 +73,8 @@ pub(super) fn open_keyring(
     let retired = records.transact(|records| retire(records, &pinned, own))?;
 
     let saving = records.clone();
-    let save = move |name: &str, json: &str| {
-        saving.put_soon(DOCUMENTS_TABLE, name.as_bytes(), json.as_bytes());
+    let save = move |name: &str, json: Option<&str>| {
+        saving.0.change_soon(DOCUMENTS_TABLE, name.as_bytes(), json.map(str::as_bytes));
     };
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
@@ -74,6 +90,10 @@ pub(super) fn open_keyring(
         }
         records.each(APPROVALS, |_, json| restore_approval(&keyring, json))?;
         records.each(APPOINTMENTS, |json, _| restore_appointment(&keyring, json))?;
+        records.each(IMPORTED_RETIREMENTS_TABLE, |json, _| {
+            let note = KeyDocument::parse(&String::from_utf8_lossy(json));
+            note.iter().for_each(|it| keyring.recall_retirement(it));
+        })?;
         records.each(DOCUMENTS_TABLE, |name, json| {
             keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
         })
@@ -113,7 +133,13 @@ fn read_pinned(records: &mut Database) -> io::Result<(Vec<Vec<u8>>, Vec<u8>)> {
 }
 
 /// Pins an import's keys beside any others under their IDs, which other rooms may need.
-pub(crate) fn pin_imported(records: &mut Database, mut keys: Keys) -> io::Result<()> {
+pub(crate) fn pin_imported(
+    records: &mut Database,
+    ImportedKeys { mut keys, retirements }: ImportedKeys,
+) -> io::Result<()> {
+    for note in retirements {
+        records.put(IMPORTED_RETIREMENTS_TABLE, note.json().as_bytes(), b"")?;
+    }
     let (rows, stored) = read_pinned(records)?;
     if !rows.is_empty() {
         keys.extend(&read_stored(PINNED_TABLE, &stored));

@@ -85,6 +85,15 @@ pub(super) fn read(context: &Context, room_id: &RoomId) -> Result<Residents, Job
     Ok(latest)
 }
 
+/// Writes the notes that are missing, as in a new place. An idle room may never be loaded for that. It blocks.
+pub(super) fn note_all(context: &Context) -> Result<(), JobError> {
+    let mut rooms = Vec::new();
+    let list = |id: &[u8], _: &[u8]| rooms.push(RoomId::from(&*String::from_utf8_lossy(id)));
+    context.records.transact(|it| it.each(TABLE, list))?;
+    rooms.retain(|it| context.folder.residents_note(it).is_none());
+    rooms.iter().try_for_each(|it| read(context, it).map(drop))
+}
+
 /// Stores both copies of a room's residents. It blocks.
 pub(super) fn write(
     context: &Context,

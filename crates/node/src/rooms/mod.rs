@@ -149,6 +149,7 @@ impl Rooms {
         let (registry, adding) = Default::default();
         let rooms = Self { context, registry, open_rooms: Arc::new(OpenRooms::new()), adding };
         let creates = rooms.context.room_files.find()?;
+        known_residents::note_all(&rooms.context)?;
         let mut notes = match creates.len() > rooms.kept_loaded() {
             true => IdleNote::read_all(&rooms.context)?,
             false => Default::default(),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use roomstate_event::{Keys, RoomId, ServerName};
+use roomstate_event::{RoomId, ServerName};
 use roomstate_room::{Position, Room};
 use roomstate_store::{Database, Store, list_event_ids};
 
@@ -16,7 +16,7 @@ use crate::keys;
 /// Nothing that is written names the server, so the folder can be copied for any number of them.
 pub fn preload(
     data: &Path,
-    keys: Keys,
+    keys: impl Into<keys::ImportedKeys>,
     build: impl FnOnce(Database) -> Result<Room<Database>>,
 ) -> Result<()> {
     // While this is open, no server can start on the folder.
@@ -25,7 +25,7 @@ pub fn preload(
         let mut room = build(database)?;
         let create = room.event_at(Position::FIRST)?;
         ensure!(can_start_room(&create), "the rules reject the room's create event");
-        store.records.transact(|records| keys::pin_imported(records, keys))?;
+        store.records.transact(|records| keys::pin_imported(records, keys.into()))?;
         super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
         room.log_mut().put(super::live::FRESH_IMPORT_TABLE, b"", b"")?;

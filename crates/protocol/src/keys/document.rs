@@ -85,6 +85,41 @@ impl KeyDocument {
         Self::parse(&unsigned.to_string())?.countersigned(key)
     }
 
+    /// The same, with only as many of the newest forerunners as other servers will fetch.
+    pub fn publishing_newest(
+        key: &SigningKey,
+        mut retired: Vec<RetiredKey>,
+        valid_until_ms: i64,
+    ) -> Option<Self> {
+        /// An entry of `old_verify_keys` without its ID.
+        const ENTRY_BYTES: usize = 90;
+        let mut bytes = Self::publishing(key, &[], valid_until_ms)?.json().len();
+        retired.sort_by_key(|old| std::cmp::Reverse(old.expired_ms));
+        retired.retain(|old| {
+            bytes += old.id.len() + ENTRY_BYTES;
+            bytes <= MAX_PUBLISHED_BYTES
+        });
+        Self::publishing(key, &retired, valid_until_ms)
+    }
+
+    /// A server's own note that another's key is retired, for an export. Nobody signs it, so that no
+    /// document which came from elsewhere can [pass for one](Self::is_note).
+    pub fn noting(server: &str, old: &RetiredKey) -> Option<Self> {
+        let note = json!({
+            "server_name": server,
+            "valid_until_ts": 0,
+            "verify_keys": {},
+            "old_verify_keys": { &old.id: { "key": old.key, "expired_ts": old.expired_ms } },
+            "signatures": {},
+        });
+        Self::parse(&note.to_string())
+    }
+
+    /// Whether it has no signature at all.
+    pub fn is_note(&self) -> bool {
+        json::get(self.json(), "signatures") == Some("{}")
+    }
+
     /// A notary's word for a key that its operator has pinned or approved, for which it has no
     /// document of the key's own server. It has always expired, so it authenticates no request.
     pub fn vouching(

@@ -156,7 +156,8 @@ pub(super) async fn appoint_notary(
 
 /// A room's create event, appointments and key documents, one a line
 ///
-/// They go with an export of the room, or with a certificate on the `history` basis.
+/// They go with an export of the room, or with a certificate on the `history` basis. A document without
+/// signatures is this server's own note that a key is retired.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/keys",
@@ -176,6 +177,10 @@ pub(super) async fn key_documents(
         // Its notaries may have been believed when its events came.
         false => room.run(Priority::Live, |room| Ok(RoomKeys::saved_in(room.log_mut())?)).await?,
     };
+    let list = |room: &mut LiveRoom| Ok(Vec::from_iter(room.servers_heard_of().map(String::from)));
+    let signers = room.run(Priority::Live, list).await?;
+    let retirements = signers.iter().flat_map(|it| server.keyring().notes_of_retirements(it));
+    documents.extend(retirements.map(|it| it.json().to_owned()));
     documents.insert(0, room.create().to_json());
     let lines = String::from_iter(documents.into_iter().map(|json| json + "\n"));
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], lines))

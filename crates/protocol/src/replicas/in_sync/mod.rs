@@ -216,21 +216,18 @@ impl InSync {
     }
 
     /// How many replicas must hand over, for this server to have all that was acknowledged with `copies`.
-    /// What it lacks is on more than that many others, of which none is out.
+    /// What it lacks is on more than that many others.
     pub fn needed_to_catch_up(&self, copies: usize) -> usize {
-        let counting = self.replicas.len() - usize::from(self.stage() == Some(Stage::Out));
         if self.has_spare && self.last_contact.is_some() {
-            counting.saturating_sub(copies)
+            self.replicas.len().saturating_sub(copies)
         } else {
             0
         }
     }
 
-    /// Only one is out at a time, so a server that calls another out is not.
+    /// That it calls another out proves nothing: the operator may have let that one back in elsewhere.
     fn is_alone(&self, now: Time) -> bool {
-        self.has_spare
-            && self.stage() != Some(Stage::Out)
-            && self.last_contact.is_some_and(|it| now >= it + self.silence)
+        self.has_spare && self.last_contact.is_some_and(|it| now >= it + self.silence)
     }
 
     /// Rule 2: what this server has to take before it may say that the fenced replica is out.
