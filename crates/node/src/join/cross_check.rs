@@ -46,6 +46,10 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
         member.until_read_only().await;
         recompute(join, "no notary has signed the room's state lately").await;
     };
+    let differing = async {
+        member.until_notaries_differ().await;
+        recompute(join, "the room's notaries contradict each other").await;
+    };
     let no_spare = async {
         while member.has_spare_notary().await || member.ending().is_some() {
             sleep(*TIMERS.join.cross_check.end()).await;
@@ -54,7 +58,7 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
         recompute(join, "the room has no notary to spare").await;
     };
     let asking = join.with_contacts(|contacts| check.keep_asking(contacts));
-    tokio::join!(no_spare, read_only, asking, check.watch_for_loss());
+    tokio::join!(no_spare, read_only, differing, asking, check.watch_for_loss());
 }
 
 /// Waits until the recomputed room has taken over. It does once it has the member's heads, which a notary

@@ -257,6 +257,7 @@ impl JoinContext {
             let mut evidence = self.evidence.lock();
             if let Some(notaries) = self.notaries_in(&response) {
                 template.notaries = Some(Policy::clone(&notaries));
+                template.families = notaries.families.clone();
                 evidence.notaries = Some(notaries);
             }
             evidence.creates.extend(response.create.clone().map(|create| (server.clone(), create)));
@@ -269,8 +270,9 @@ impl JoinContext {
     /// A contact's word on the room's size decides only how the join is checked.
     fn notaries_in(&self, response: &TemplateResponse) -> Option<RoomWitnesses> {
         (response.entries? >= self.notaries_from_entries?).then_some(())?;
-        let keys = self.parts.keys.room(&response.bound_create_event(&self.room_id)?);
-        RoomWitnesses::of_room(&self.parts.witnesses, keys, &response.key_documents)
+        let create = &response.bound_create_event(&self.room_id)?;
+ let room = (create, self.parts.keys.room(create));
+        RoomWitnesses::of_room(&self.parts.witnesses, room, &response.key_documents)
     }
 
     async fn check_kept(

@@ -19,6 +19,8 @@ use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
 const MAX_ANSWER_BYTES: usize = 64 << 10;
+/// How often notaries that differ are asked. An event may be on its way to one of them.
+const ROUNDS: usize = 3;
 
 impl Member {
     /// Whether `user`, whose join this member began with, is in the room now. The member's own state is
@@ -93,18 +95,9 @@ impl Inner {
         hedge: Duration,
     ) -> Result<Vec<bool>, MemberError> {
         let prompt = self.contacts.lock().prompt_witnesses.clone();
-        let question = (room_path(self.create.room_id(), "ancestry"), request);
-        let named = |witness, answer: Vec<bool>| (witness, answer);
-        let asking = self.services.ask_until_alike(
-            (&self.policy, Some(self)),
-            (&prompt, hedge),
-            question,
-            named,
-            |one, other| one.1 == other.1,
-        );
-        let ((last, answer), others) = asking.await?;
-        self.contacts.lock().prompt_witnesses =
-            others.into_iter().map(|it| it.0).chain([last]).collect();
+        let (answer, witnesses) =
+            self.ask_witnesses_alike((&prompt, hedge), ("ancestry", request), identity).await?;
+        self.contacts.lock().prompt_witnesses = witnesses;
         Ok(answer)
     }
 
@@ -115,13 +108,33 @@ impl Inner {
         body: &(impl Serialize + Sync),
         read: impl Fn(Response) -> T + Sync,
     ) -> Result<T, MemberError> {
-        let question = (room_path(self.create.room_id(), endpoint), body);
-        let (whom, read) = ((&*self.policy, Some(self)), |_, response| read(response));
-        Ok(self
-            .services
-            .ask_until_alike(whom, (&[], Duration::ZERO), question, read, T::eq)
-            .await?
-            .0)
+        Ok(self.ask_witnesses_alike((&[], Duration::ZERO), (endpoint, body), read).await?.0)
+    }
+
+    /// The same with those who gave it. A notary's answer does not count while another contradicts it.
+    async fn ask_witnesses_alike<Response: DeserializeOwned, T: PartialEq>(
+        &self,
+        first: (&[ServerName], Duration),
+        (endpoint, body): (&str, &(impl Serialize + Sync)),
+        read: impl Fn(Response) -> T + Sync,
+    ) -> Result<(T, Vec<ServerName>), MemberError> {
+        for _ in 0..ROUNDS {
+            let asking = self.services.ask_until_alike(
+                (&self.policy, Some(self)),
+                first,
+                (room_path(self.create.room_id(), endpoint), body),
+                |witness, response| (witness, read(response)),
+                |one, other| one.1 == other.1,
+            );
+            let ((last, answer), others) = asking.await?;
+            let second = Box::pin(self.second_answer(&last, (endpoint, body))).await.map(&read);
+            if second.is_none_or(|it| it == answer) {
+                return Ok((answer, others.into_iter().map(|it| it.0).chain([last]).collect()));
+            }
+            sleep(TIMERS.join.join_doubt).await;
+        }
+        self.contacts.lock().have_notaries_differed = true;
+        Err(MemberError::unanswered("the room's notaries contradict each other"))
     }
 }
 

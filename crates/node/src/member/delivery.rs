@@ -1,8 +1,7 @@
 //! Handing a member's events to its witnesses, until enough of them have signed for those.
 //!
-//! No other resident gets them. Its word that it has saved an event would be worth nothing, and a
-//! member cannot tell whether it is still in the room. One witness's word is not enough either: only
-//! among `threshold` of them is one sure to be honest.
+//! Only among `threshold` witnesses is one sure to be honest, so no other resident can stand in for them.
+//! The room's notaries have a threshold of one, and need a [second opinion](super::second_opinion).
 
 use std::io;
 
@@ -93,7 +92,7 @@ impl Member {
     }
 
     fn is_saved(&self, event: &Outgoing) -> bool {
-        self.policy.is_met_by(&event.saved_by)
+        self.policy.acknowledge(&event.saved_by)
     }
 
     /// Whether an event was saved or given up, unless it is still on its way.
@@ -164,11 +163,15 @@ impl Member {
         }
         tracing::debug!(room = %self.room_id(), ?savers, "delivered");
         self.contacts.lock().recipients = savers.clone();
+        if !self.policy.acknowledge(&savers) {
+            let second = Box::pin(self.second_holder(&savers[0], events, committed)).await?;
+            self.note_saved(second, events).await?;
+        }
         Ok(Outcome::Saved(savers))
     }
 
-    /// Delivers to one witness those of the events that it has not saved.
-    async fn hand_to(
+    /// Delivers to one resident those of the events that it has not saved.
+    pub(super) async fn hand_to(
         &self,
         witness: ServerName,
         events: &[Outgoing],
@@ -178,7 +181,10 @@ impl Member {
         if lacking.is_empty() {
             return Ok(None);
         }
-        self.require_reader(&witness).await?;
+        match self.policy.witnesses().contains(&witness) {
+            true => self.require_reader(&witness).await?,
+            false => Box::pin(self.require_joined_user(&witness)).await?,
+        }
         let committed = committed.saturating_sub(events.len() - lacking.len());
         let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
         let request = self.post(&witness, "deliver", &Delivery { events, committed });
@@ -332,7 +338,7 @@ pub(super) fn leave_over(
         transactions::note_refusal(member, database, pdu, "this server had left the room")?;
     }
     if *successor == Successor::None {
-        let unsure = events.iter().filter(|it| !member.policy.is_met_by(&it.saved_by));
+        let unsure = events.iter().filter(|it| !member.policy.acknowledge(&it.saved_by));
         let owed = own_copies::read_all(&member.create, database, OWED)?;
         return unsure.map(|it| &it.pdu).chain(&owed).try_for_each(|event| {
             transactions::note_refusal(

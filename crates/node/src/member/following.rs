@@ -206,6 +206,7 @@ impl Member {
 impl Inner {
     fn subscription(&self, feeder: &ServerName) -> Subscription {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
+        let trusted = trusted.filter(|it| it == feeder || self.policy.families.are_independent(it, feeder));
         let (trusted, threshold) = (trusted.collect(), self.policy.threshold());
         let mut witnesses = self.contacts.lock().usable(feeder, trusted, threshold);
         let recipients = self.contacts.lock().recipients.clone();
@@ -426,6 +427,7 @@ impl Inner {
         // Each witness has one signature here, so the ones that count are the ones whose times do.
         let mut signers = HashSet::new();
         signatures.retain(|signature| signers.insert(signature.server.clone()));
+        signatures.retain(|it| self.policy.families.are_independent(&it.server, feeder));
         draft.plan.anchors[0].signatures.is_empty().then_some(()).ok_or(Invalid::Surplus)?;
         let sign = |signature: &StatementSignature| Signed {
             statement: statement.clone(),

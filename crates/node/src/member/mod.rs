@@ -48,6 +48,7 @@ mod residents;
 mod resting;
 mod restored;
 mod second_look;
+mod second_opinion;
 mod sending;
 mod suspects;
 mod timeline;
@@ -118,6 +119,8 @@ struct Services {
     places: resting::Places,
     /// The feeders that some room has lately hung up on.
     failed_feeders: RecentFailures,
+    /// The notaries that have lately been waited for in vain.
+    silent_notaries: RecentFailures,
     /// By held room, the transactions of the events from a membership whose parents it lacks.
     owed_to_rooms: Mutex<BTreeMap<RoomId, Vec<Transaction>>>,
 }
@@ -278,6 +281,7 @@ impl Members {
             quiet: quiet::QuietList::new(count, threshold),
             places: resting::Places::default(),
             failed_feeders: RecentFailures::default(),
+            silent_notaries: RecentFailures::default(),
             owed_to_rooms: Mutex::default(),
         });
         let members = Self { services, by_room: Arc::default(), suspended: Arc::default() };
@@ -475,7 +479,7 @@ impl Members {
         let appointments =
             appointments.as_ref().filter(|_| context.settings.witnesses.use_room_notaries);
         appointments
-            .and_then(|it| RoomWitnesses::of_room(witnesses, context.keys.room(create), it))
+            .and_then(|it| RoomWitnesses::of_room(witnesses, (create, context.keys.room(create)), it))
             .or_else(|| self.operators_policy())
     }
 

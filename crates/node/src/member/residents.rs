@@ -41,6 +41,8 @@ pub(super) struct Contacts {
     pub prompt_witnesses: Vec<ServerName>,
     /// When each of the room's notaries last showed that it has its key.
     pub proven_notaries: HashMap<ServerName, Time>,
+    /// Whether two notaries have answered a question differently, since this was last looked at.
+    pub have_notaries_differed: bool,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
     pub fed_until_ms: Option<i64>,
     /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.
@@ -133,7 +135,6 @@ impl Inner {
         self.services.client.post(server, path).json(body).lane(Lane::Join)
     }
 
-    /// This member's witnesses.
     /// The witnesses of this membership.
     pub fn witnesses(&self) -> impl Iterator<Item = ServerName> {
         self.policy.witnesses().iter().cloned()

@@ -139,15 +139,6 @@ impl Member {
         timeout(TIMERS.feed.member_stale, learning).await.map_err(late)
     }
 
-    /// One notary may lie or lag, so another is heard too if one answers soon.
-    async fn second_notary_s_list(&self, first: &ServerName, from: SentPlace) -> Option<Sent> {
-        (self.chosen_by() == ChosenBy::Room).then_some(())?;
-        let others =
-            Policy::new(Vec::from_iter(self.witnesses().filter(|it| it != first)), 1).ok()?;
-        let asking = ask(&self.services, (&others, Some(self)), self.room_id(), from);
-        Some(timeout(TIMERS.feed.feed_silence, asking).await.ok()?.ok()?.1)
-    }
-
     /// Lists the next of the transactions that the witnesses find in our events.
     async fn learn_transactions(&self) -> Result<(), MemberError> {
         let key = self.tables.key([]);
@@ -162,7 +153,7 @@ impl Member {
             sent = ask(&self.services, (&self.policy, Some(self)), self.room_id(), from) => sent?,
         };
         transactions.append(&mut old_transactions);
-        if let Some(second) = Box::pin(self.second_notary_s_list(&witness, from)).await {
+        if let Some(second) = Box::pin(self.second_answer::<Sent>(&witness, ("sent", &from))).await {
             transactions.extend(second.transactions.into_iter().chain(second.old_transactions));
             has_more |= second.has_more;
         }

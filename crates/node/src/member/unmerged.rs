@@ -133,7 +133,7 @@ impl Member {
         }
         let keys = self.policy.keys();
         let is_excluded =
-            |name: &str| *feeder == *name || self.services.convictions.is_convicted(name);
+            |name: &str| !self.policy.families.are_independent(feeder, name) || self.services.convictions.is_convicted(name);
         for signed in signatures.iter().filter(|it| seals.check(it, &keys).is_err()) {
             self.note_unusable(feeder, &signed.signature.server);
         }

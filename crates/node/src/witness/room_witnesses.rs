@@ -4,8 +4,9 @@
 //! operator's witnesses may do, such as lend keys or hold up a resident, is read from the settings.
 
 use roomstate_certificate::Policy;
-use roomstate_event::{Keys, ServerName};
+use roomstate_event::{Keys, Pdu, ServerName};
 use roomstate_protocol::join::{ChosenBy, MAX_WITNESSES_NAMED};
+use roomstate_protocol::keys::{Appointment, NotaryFamilies, notaries_of};
 
 use super::WitnessClient;
 use crate::keys::RoomKeys;
@@ -14,6 +15,8 @@ use crate::keys::RoomKeys;
 #[derive(Clone)]
 pub struct RoomWitnesses {
     policy: Policy,
+    /// Which of them count as one. The operator's are all independent.
+    pub(crate) families: NotaryFamilies,
     /// Asks them, and checks their replies under those keys.
     pub(crate) client: WitnessClient,
 }
@@ -24,14 +27,14 @@ impl RoomWitnesses {
 
     /// The operator's, if there are any. They count under the keys that our own sources give for their names.
     pub(crate) fn of_operator(client: &WitnessClient, policy: Option<Policy>) -> Option<Self> {
-        Some(Self { policy: policy?, client: client.clone() })
+        Some(Self { policy: policy?, families: NotaryFamilies::default(), client: client.clone() })
     }
 
-    /// The room's notaries, if we believe any but ourselves. One is enough, since one can forge a history.
+    /// The room's notaries, if we believe any but ourselves. The threshold is one, and a second is heard if it answers.
     /// They count only under the keys of the create event and of appointments, so a lapsed domain is worth nothing.
     pub(crate) fn of_room(
         client: &WitnessClient,
-        keys: RoomKeys,
+        (create, keys): (&Pdu, RoomKeys),
         appointments: &[String],
     ) -> Option<Self> {
         keys.offer_appointments(appointments);
@@ -39,7 +42,17 @@ impl RoomWitnesses {
         names.retain(|name| name != client.own_name());
         names.sort_unstable();
         names.truncate(MAX_WITNESSES_NAMED);
-        Some(Self { policy: Policy::new(names, 1).ok()?, client: client.for_notaries(keys) })
+        let valid = keys.appointments().into_iter().filter_map(|it| Appointment::parse(&it));
+        let families = NotaryFamilies::new(&notaries_of(create), valid.map(|it| [it.by, it.appointed]));
+        Some(Self { policy: Policy::new(names, 1).ok()?, families, client: client.for_notaries(keys) })
+    }
+
+    /// Whether an event that these servers have saved may be acknowledged. One notary's word is not enough.
+    pub(crate) fn acknowledge(&self, savers: &[ServerName]) -> bool {
+        let has_second =
+            |one: &ServerName| savers.iter().any(|it| self.families.are_independent(one, it));
+        self.is_met_by(savers)
+            && (self.chosen_by() == ChosenBy::Operator || savers.iter().any(has_second))
     }
 
     pub(crate) fn chosen_by(&self) -> ChosenBy {

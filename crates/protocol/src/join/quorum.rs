@@ -9,6 +9,7 @@ use roomstate_event::ServerName;
 use super::Failure;
 use super::request::Request;
 use crate::Now;
+use crate::keys::NotaryFamilies;
 use crate::witness::Clocks;
 
 /// The witnesses' statements on one set of parents.
@@ -18,6 +19,8 @@ pub(super) struct Quorum {
     /// The server that has proposed those parents.
     pub via: ServerName,
     threshold: usize,
+    /// Empty unless the witnesses are the room's notaries.
+    pub families: NotaryFamilies,
     /// Empty until the witnesses are asked. Statements that came with a template need no question.
     pub questions: BTreeMap<ServerName, Request>,
     pub votes: BTreeMap<ServerName, Vote>,
@@ -33,7 +36,8 @@ pub(super) struct Vote {
 
 impl Quorum {
     pub fn new(at: At, via: ServerName, threshold: usize) -> Self {
-        Self { at, via, threshold, questions: BTreeMap::new(), votes: BTreeMap::new() }
+        let families = NotaryFamilies::default();
+        Self { at, via, threshold, families, questions: BTreeMap::new(), votes: BTreeMap::new() }
     }
 
     /// Drops the statements that came with a template once they are `lifetime` old by our own
@@ -43,9 +47,9 @@ impl Quorum {
         self.votes.retain(|_, vote| vote.behind.is_some() || age(vote) < lifetime);
     }
 
-    /// The votes for exactly this statement. The sender's own never counts.
+    /// The votes for exactly this statement. Those of the sender and its family never count.
     pub fn supporting(&self, statement: &Statement, sender: &str) -> Vec<&Vote> {
-        let others = self.votes.iter().filter(|(witness, _)| **witness != *sender);
+        let others = self.votes.iter().filter(|(witness, _)| self.families.are_independent(witness, sender));
         others.map(|(_, vote)| vote).filter(|vote| vote.signed.statement == *statement).collect()
     }
 
@@ -81,7 +85,7 @@ impl Quorum {
     /// Whether enough witnesses other than `sender` have signed or may still do so.
     pub fn is_possible_without(&self, sender: &str) -> bool {
         self.is_possible(|witness, failure| {
-            witness == sender
+            !self.families.are_independent(witness, sender)
                 || !self.votes.contains_key(witness)
                     && failure.is_some_and(|it| it.retry_after().is_none())
         })

@@ -7,6 +7,7 @@ use roomstate_event::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::keys::NotaryFamilies;
 use super::Failure;
 
 /// The field of a join's content that names who vouches for it in a restricted room.
@@ -71,6 +72,8 @@ pub struct JoinTemplate {
     /// The room's notaries, if they may be its witnesses. The driver fills this in, once it has tied
     /// them to the room's ID.
     pub notaries: Option<Policy>,
+    /// Which of those count as one.
+    pub families: NotaryFamilies,
 }
 
 #[derive(Deserialize)]
@@ -181,6 +184,7 @@ impl TemplateResponse {
             events: self.events,
             residents: self.residents.clone(),
             notaries: None,
+            families: NotaryFamilies::default(),
         })
     }
 

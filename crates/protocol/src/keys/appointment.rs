@@ -22,7 +22,8 @@ pub struct Appointment {
     /// The one room in which the appointment counts, if it does not count in all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     room_id: Option<RoomId>,
-    by: ServerName,
+    /// The notary that appoints it.
+    pub by: ServerName,
     by_key_id: String,
     signature: String,
 }

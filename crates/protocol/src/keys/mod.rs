@@ -7,6 +7,7 @@
 
 mod appointment;
 mod document;
+mod families;
 mod missing;
 mod notarised;
 mod searches;
@@ -14,6 +15,7 @@ mod slots;
 
 pub use appointment::Appointment;
 pub use document::{KeyDocument, ListedKey, MAX_DOCUMENT_BYTES, MAX_PUBLISHED_BYTES, RetiredKey};
+pub use families::NotaryFamilies;
 pub use missing::{MissingKey, MissingKeys};
 pub use notarised::{
     MAX_SPARE_BYTES_IN_ALL, NOTARIES_FIELD, NotarisedKeys, notaries_of, spare_limit,

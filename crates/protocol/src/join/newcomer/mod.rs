@@ -15,6 +15,7 @@ use super::request::{Clock, Request};
 use super::{
     Action, ChosenBy, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Referral,
 };
+use crate::keys::NotaryFamilies;
 use crate::witness::{Clocks, WitnessReply};
 use crate::{Now, Time};
 
@@ -24,7 +25,8 @@ pub struct Newcomer {
     /// Whose witnesses are in `config.policy`.
     chosen_by: ChosenBy,
     /// The notaries of the last template that has named any, until they are taken as witnesses.
-    offered_notaries: Option<Policy>,
+    offered_notaries: Option<(Policy, NotaryFamilies)>,
+    families: NotaryFamilies,
     pub(super) clock: Clock,
     pub(super) began: Time,
     /// The contacts and the witnesses.
@@ -60,6 +62,7 @@ impl Newcomer {
             config,
             chosen_by: ChosenBy::Operator,
             offered_notaries: None,
+            families: NotaryFamilies::default(),
             clock: Clock::at(now),
             began: now.time,
             servers: BTreeMap::new(),
@@ -135,7 +138,9 @@ impl Newcomer {
         // Only a contact is sent the join, so no other server gets to vouch for a restricted one.
         let is_usable = remote.contact_of.is_some() || !template.has_authoriser();
         remote.request.end();
-        self.offered_notaries = template.notaries.clone().or(self.offered_notaries.take());
+        if let Some(notaries) = &template.notaries {
+ self.offered_notaries = Some((notaries.clone(), template.families.clone()));
+}
         remote.template = Some(template);
         if is_usable && self.attempts.is_empty() {
             self.consider_notaries();
@@ -289,7 +294,9 @@ impl Newcomer {
         let witnesses = self.servers.iter().filter(|(_, remote)| remote.is_witness);
         let question =
             |(name, _): (&ServerName, _)| (name.clone(), Request::new(&self.config.timers));
-        let (all, quorum) = (Vec::from_iter(witnesses.map(question)), self.quorum_mut(at, via));
+        let (all, families) = (Vec::from_iter(witnesses.map(question)), self.families.clone());
+        let quorum = self.quorum_mut(at, via);
+        quorum.families = families;
         for (witness, question) in all {
             quorum.questions.entry(witness).or_insert(question);
         }
@@ -357,6 +364,7 @@ impl Newcomer {
                 } else if quorum.upholds(statement, name)
                     && votes.len() > sender.checked_under
                     && self.is_backed(attempt, statement)
+                    && self.is_seconded(attempt, quorum, (name, statement))
                 {
                     let statements = Vec::from_iter(votes.iter().map(|vote| vote.signed.clone()));
                     upheld.push((attempt.delivery(name), statements));

@@ -7,6 +7,8 @@
 //! - Only a contact's template is signed, and only the residents in such a one are sent the join.
 //! - A notary counts only while it is in the room.
 //! - A notary overrules nobody. If it contradicts the contacts, the history decides.
+//! - No notary counts for a sender of its own family.
+//! - A second family must sign too, unless all others are absent or stay silent.
 
 use roomstate_certificate::{Freshness, Statement};
 use roomstate_event::ServerName;
@@ -16,6 +18,16 @@ use crate::join::attempt::Attempt;
 use crate::join::quorum::Quorum;
 use crate::join::{ChosenBy, Failure, Newcomer};
 use crate::witness::WitnessReply;
+
+/// What the notaries of other families make of a statement.
+#[derive(PartialEq)]
+enum SecondOpinion {
+    Agrees,
+    Contradicts,
+    Awaited,
+    /// There are none, or they are down or not in the room.
+    Absent,
+}
 
 impl Newcomer {
     /// Whose witnesses the next actions are about.
@@ -36,12 +48,12 @@ impl Newcomer {
                 return;
             }
         }
-        let Some(policy) = self.offered_notaries.take() else { return };
+        let Some((policy, families)) = self.offered_notaries.take() else { return };
         if std::mem::replace(&mut self.chosen_by, ChosenBy::Room) == ChosenBy::Operator {
             self.servers.values_mut().for_each(|remote| remote.is_witness = false);
             self.quorums.clear();
         }
-        self.config.policy = Some(policy);
+        (self.config.policy, self.families) = (Some(policy), families);
         self.add_witnesses();
         (0..self.attempts.len()).for_each(|index| self.ask_about_attempt(index));
     }
@@ -63,6 +75,49 @@ impl Newcomer {
             || self.contacts_statements(attempt).any(|it| it == statement)
     }
 
+    /// Whether a statement that one notary has signed needs to wait for no other.
+    pub(super) fn is_seconded(
+        &self,
+        attempt: &Attempt,
+        quorum: &Quorum,
+        (sender, statement): (&ServerName, &Statement),
+    ) -> bool {
+        let time_is_up =
+            || self.clock.has_reached(attempt.began + self.config.timers.join.second_notary);
+        self.chosen_by == ChosenBy::Operator
+            || match self.second_opinion(quorum, (sender, statement)) {
+                SecondOpinion::Agrees | SecondOpinion::Absent => true,
+                SecondOpinion::Awaited => time_is_up(),
+                SecondOpinion::Contradicts => false,
+            }
+    }
+
+    fn second_opinion(
+        &self,
+        quorum: &Quorum,
+        (sender, statement): (&ServerName, &Statement),
+    ) -> SecondOpinion {
+        let agrees = |name: &&ServerName| {
+            *name == sender
+                || quorum.votes.get(*name).is_some_and(|it| it.signed.statement == *statement)
+        };
+        let signers = Vec::from_iter(quorum.questions.keys().filter(agrees));
+        let is_second = |name: &str| signers.iter().any(|it| self.families.are_independent(it, name));
+        let may_sign = |failure: &Failure| {
+            !matches!(failure, Failure::Unreachable(_)) && failure.retry_after().is_some()
+        };
+        let mut others = quorum.questions.iter().filter(|(name, _)| is_second(name));
+        if signers.iter().any(|name| is_second(name)) {
+            SecondOpinion::Agrees
+        } else if quorum.votes.values().any(|it| it.signed.statement != *statement) {
+            SecondOpinion::Contradicts
+        } else if others.any(|(_, question)| question.failure.as_ref().is_none_or(may_sign)) {
+            SecondOpinion::Awaited
+        } else {
+            SecondOpinion::Absent
+        }
+    }
+
     /// Whether it is no use to wait for the notaries: each has left the room, refuses or is down, or
     /// one contradicts a contact.
     pub(in crate::join) fn have_notaries_failed(&self, attempt: &Attempt, quorum: &Quorum) -> bool {
@@ -73,8 +128,12 @@ impl Newcomer {
             Some(Failure::Unreachable(_)) => has_waited(),
             failure => failure.is_some_and(|it| it.retry_after().is_none()),
         };
-        let is_contradicted =
-            || self.contacts_statements(attempt).any(|it| quorum.overrules(it, "")) && has_waited();
+        let is_disputed = |it| self.second_opinion(quorum, it) == SecondOpinion::Contradicts;
+        let is_contradicted = || {
+            (self.contacts_statements(attempt).any(|it| quorum.overrules(it, ""))
+                || attempt.is_welcomed() && attempt.welcomes().all(is_disputed))
+                && has_waited()
+        };
         self.chosen_by == ChosenBy::Room && (!quorum.is_possible(is_out) || is_contradicted())
     }
 

@@ -264,6 +264,10 @@ impl Script {
         let content = &content.to_string();
         let mut template = response.template_for(proposer, ("!room:a", USER), content).unwrap();
         template.notaries = Policy::new(self.notaries.iter().map(|&it| it.into()), 1).ok();
+        let mut named = roomstate_event::Keys::default();
+        named.insert("n", "ed25519:a", key("n").verifying_key());
+        let appointments = [["n".into(), "appointee".into()]];
+        template.families = crate::keys::NotaryFamilies::new(&named, appointments);
         Box::new(template)
     }
 
