@@ -11,6 +11,7 @@ use roomstate_federation::Lane;
 use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, Place, PlaceRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::sleep;
 
 use super::quorum::Requests;
 use super::{Inner, Member, MemberError, Services, TIMERS};

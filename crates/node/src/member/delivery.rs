@@ -6,7 +6,7 @@
 use std::io;
 
 use rand::SeedableRng;
-use roomstate_certificate::{At, Link};
+use roomstate_certificate::At;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::ClientError;
@@ -17,7 +17,6 @@ use tokio::time::{sleep, timeout};
 
 use super::ending::Successor;
 use super::outgoing::{Outgoing, acknowledged, committed};
-use super::paging::Wanted;
 use super::progress::{OUTBOX, OWED};
 use super::quorum::Requests;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies, own_joins, transactions};
@@ -209,16 +208,6 @@ impl Member {
         })
         .await
     }
-
-    /// Whether the heads lead to an event, as far as a resident says.
-    async fn is_below_heads(&self, event: &[Link]) -> bool {
-        let progress = self.view.borrow().progress.clone();
-        let (at, Ok(state_hash)) = (&progress.at(), progress.parsed_state_hash()) else {
-            return false;
-        };
-        let wanted = Wanted { from: event, held: at.events(), limit: 1, at, state_hash };
-        self.page(wanted).await.is_ok_and(|page| page.events.is_empty())
-    }
 }
 
 /// The events from the first on that a witness has not said that it has saved.
@@ -291,18 +280,20 @@ async fn offer_again(member: &Member) {
         return;
     };
     let signed = member.ask_witnesses(&At::Event(newest)).await;
-    if let Ok(anchor) = &signed {
-        // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
-        // not merged yet, and later events must go on citing it.
-        if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
-            let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
-                view.confirm(member, database, |id| *id == newest)?;
-                // No signed heads have shown that, so the witnesses are asked.
-                view.progress.own.note_jump();
-                Ok(())
-            };
-            return drop(member.write(confirm).await);
-        }
+    // No feed will bring it.
+    if signed.is_ok() && member.ending().is_some() {
+        let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
+            view.confirm(member, database, |id| *id == newest)?;
+            // No signed heads have shown that, so the witnesses are asked.
+            view.progress.own.note_jump();
+            Ok(())
+        };
+        return drop(member.write(confirm).await);
+    }
+    // It may have passed in a gap of an earlier run.
+    let mut view = member.view.borrow().clone();
+    if signed.is_ok() && member.confirm_passed(&mut view).await.is_ok() && view.outbox.is_empty() {
+        return;
     }
     // Whoever has said that it has them may have lost them or been banned, and comes last.
     let mut witnesses = Vec::from_iter(member.witnesses());

@@ -584,6 +584,7 @@ fn take(
     progress.certificate = Some(base64::encode(certificate));
     progress.residents = member.contacts.lock().in_order(&[]);
     view.updates += 1;
+    view.leaps += u64::from(how == Move::Jump || brought == Restrictions::Unknown);
     view.note_signers(signers_of(&signatures), brought);
     Ok(Some(age))
 }

@@ -174,6 +174,8 @@ pub struct Inner {
     planning: tokio::sync::Mutex<()>,
     /// Taken before both, so that the restrictions of one entry keep their order.
     restricting: Turns,
+    /// The last event made and the leaps until then, if the heads led to all that it builds on.
+    in_step: Mutex<Option<(EventId, u64)>>,
     /// The last events that were dropped from the outbox unsaved, and why.
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
     listing: Mutex<transactions::Listing>,
@@ -207,6 +209,8 @@ struct View {
     recency: Recency,
     /// How many updates it has taken since the start.
     updates: u64,
+    /// How many of those went to another branch or over a gap.
+    leaps: u64,
     ban_holders: BanHolders,
     /// By witness, when it last found that our heads lacked nothing.
     heard: BTreeMap<ServerName, Time>,
@@ -465,6 +469,7 @@ impl Members {
             progress,
             recency: Recency::restored(now().time, age),
             updates: 0,
+leaps: 0,
             ban_holders,
             heard: BTreeMap::new(),
             outbox,
@@ -501,6 +506,7 @@ impl View {
             progress,
             recency,
             updates: 0,
+leaps: 0,
             ban_holders: BanHolders::default(),
             heard: BTreeMap::new(),
             outbox,
@@ -526,6 +532,7 @@ impl Member {
             contacts: Mutex::new(residents::Contacts::new(view.progress.residents.clone())),
             room: RoomRef::of(&create),
             tables: Tables::of(&create),
+            in_step: Mutex::new(view.progress.certificate.is_none().then_some((view.progress.join, 0))),
             view: watch::Sender::new(view),
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
@@ -721,6 +728,7 @@ impl Member {
                 () = gaps::keep_filling(&member, Part::Old) => {}
                 () = blanks::keep_fetching(&member) => {}
                 () = owed::keep_watch(&member) => {}
+                () = parents::keep_confirming(&member) => {}
                 () = second_look::keep_looking(&member) => {}
             }
         };

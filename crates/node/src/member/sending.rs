@@ -9,6 +9,7 @@ use roomstate_room::{auth_keys_of, check_with};
 use tokio::time::timeout;
 
 use super::outgoing::Outgoing;
+use super::parents::Parents;
 use super::progress::OUTBOX;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies, transactions};
 use crate::Draft;
@@ -218,10 +219,13 @@ impl Member {
     ) -> Result<(Made, View), MemberError> {
         let version = self.create.version();
         let sketch = draft.clone().on(self.room_id(), Vec::new(), None).build(version)?;
-        let view = self.view_that_allows(&sketch).await?;
+        let mut view = self.view_that_allows(&sketch).await?;
+        if self.has_leapt(&view) {
+            Box::pin(self.confirm_passed(&mut view)).await?;
+        }
 
         let mut entries = self.entries_for(&sketch, &view).await?;
-        let unmerged_join = self.restore_join(sketch.sender(), &mut entries);
+        let unmerged_join = Box::pin(self.restore_join(sketch.sender(), &view, &mut entries)).await?;
         if (!is_sure || mark.is_none())
             && let Some(in_force) = Box::pin(self.entry_that_answers(&draft, &entries)).await?
         {
@@ -235,28 +239,17 @@ impl Member {
             Err(rule) => return Err(MemberError::Forbidden(rule.to_string())),
         };
 
-        // Until the feed has brought any heads, the join is in the outbox, and is cited alone.
-        let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
-        let mut parents = Vec::from_iter(own_last.map(Pdu::id).or(unmerged_join));
-        if progress.certificate.is_some() || own_last.is_none() {
-            let mut heads = self.heads_to_cite(&view, &entries).await?;
-            // Merging a head with our own descendants of it could reset what those have done.
-            let mut covered = parents.clone();
-            for own in view.outbox.iter().rev() {
-                if covered.contains(&own.pdu.id()) {
-                    covered.extend(own.pdu.prev_events());
-                }
-            }
-            heads.retain(|id| !covered.contains(id));
-            parents.extend(heads);
-        }
-        let depth = own_last.map(Pdu::depth).max(Some(progress.depth));
+        let Parents { ids: parents, are_in_step } =
+            Box::pin(self.parents_for(&view, &entries, unmerged_join)).await?;
+        let depth = view.beyond_heads().next_back().map(Pdu::depth).max(Some(view.progress.depth));
         let condition = draft.condition;
         let template = Template { auth_events, ..draft.on(self.room_id(), parents, depth) };
         let unsigned = retries::marked(template.build_for_sending(version)?, mark)?;
         Box::pin(self.require_wanted(&unsigned, condition, &entries)).await?;
         crate::rooms::excuse_own_events(&self.services.context, self.room_id());
-        Ok((Made::New(sign_alone(unsigned, self.services.client.signing_key())?), view))
+        let event = sign_alone(unsigned, self.services.client.signing_key())?;
+        *self.in_step.lock() = are_in_step.then_some((event.id(), view.leaps));
+        Ok((Made::New(event), view))
     }
 
     /// Waits a little for heads that are recent enough for an event of this kind.
@@ -322,17 +315,24 @@ impl Member {
 
     /// Puts a user's join among the `entries` and returns it, if the heads have moved to a branch
     /// from before that join. The user's next event must then cite it, or would be rejected.
-    fn restore_join(&self, user: &str, entries: &mut Vec<Pdu>) -> Option<EventId> {
+    async fn restore_join(
+        &self,
+        user: &str,
+        view: &View,
+        entries: &mut Vec<Pdu>,
+    ) -> Result<Option<EventId>, MemberError> {
         let is_users = |it: &Pdu| it.event_type() == MEMBER && it.state_key() == Some(user);
-        let mut doubted = self.doubted_joins.lock();
-        let join = doubted.get(user)?.clone();
-        if entries.iter().any(|it| is_users(it) && !join.auth_events().contains(&it.id())) {
-            doubted.remove(user);
-            return None;
+        let Some(join) = self.doubted_joins.lock().get(user).cloned() else { return Ok(None) };
+        // A join that the heads lead to, and that their state lacks, has lost.
+        if entries.iter().any(|it| is_users(it) && !join.auth_events().contains(&it.id()))
+            || !self.ancestors_among(&[join.id()], &view.progress.head_ids()).await?.is_empty()
+        {
+            self.doubted_joins.lock().remove(user);
+            return Ok(None);
         }
         entries.retain(|it| !is_users(it));
         entries.push(join);
-        entries.last().map(Pdu::id)
+        Ok(entries.last().map(Pdu::id))
     }
 
     pub(super) fn require_room_in_outbox(&self) -> Result<(), MemberError> {

@@ -119,11 +119,17 @@ pub(super) fn append(
     }
     cited.retain(|link| !ids.contains(&link.id));
     view.progress.unmerged_bans.retain(|_, ban| !ids.contains(ban));
-    let unconfirmed = view.outbox.len();
-    view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
-    // A page may be of a branch that the heads have left.
-    if view.outbox.len() < unconfirmed && !matches!(arrival, Arrival::Frame(_)) {
-        view.progress.own.note_jump();
+    let is_brought = |id: &EventId| ids.contains(id) || cited.iter().any(|it| it.id == *id);
+    if view.beyond_heads().any(|it| is_brought(&it.id())) {
+        match arrival {
+            Arrival::Frame(_) => view.confirm(member, database, is_brought)?,
+            // A page may be of a branch that the heads have left, so the witnesses are asked.
+            Arrival::Gap if view.progress.ending.is_none() => view.leaps += 1,
+            Arrival::Gap | Arrival::LastPage => {
+                view.confirm(member, database, is_brought)?;
+                view.progress.own.note_jump();
+            }
+        }
     }
     let extent = &mut view.progress.timeline;
     let may_repeat = |it: &SealedEvent| Some(it.pdu.origin_server_ts()) <= extent.unknown_until_ms;
