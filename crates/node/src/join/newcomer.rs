@@ -271,7 +271,7 @@ impl JoinContext {
     fn notaries_in(&self, response: &TemplateResponse) -> Option<RoomWitnesses> {
         (response.entries? >= self.notaries_from_entries?).then_some(())?;
         let create = &response.bound_create_event(&self.room_id)?;
- let room = (create, self.parts.keys.room(create));
+        let room = (create, self.parts.keys.room(create));
         RoomWitnesses::of_room(&self.parts.witnesses, room, &response.key_documents)
     }
 

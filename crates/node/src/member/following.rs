@@ -206,7 +206,8 @@ impl Member {
 impl Inner {
     fn subscription(&self, feeder: &ServerName) -> Subscription {
         let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
-        let trusted = trusted.filter(|it| it == feeder || self.policy.families.are_independent(it, feeder));
+        let trusted =
+            trusted.filter(|it| it == feeder || self.policy.families.are_independent(it, feeder));
         let (trusted, threshold) = (trusted.collect(), self.policy.threshold());
         let mut witnesses = self.contacts.lock().usable(feeder, trusted, threshold);
         let recipients = self.contacts.lock().recipients.clone();

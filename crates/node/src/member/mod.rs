@@ -469,7 +469,7 @@ impl Members {
             progress,
             recency: Recency::restored(now().time, age),
             updates: 0,
-leaps: 0,
+            leaps: 0,
             ban_holders,
             heard: BTreeMap::new(),
             outbox,
@@ -484,7 +484,9 @@ leaps: 0,
         let appointments =
             appointments.as_ref().filter(|_| context.settings.witnesses.use_room_notaries);
         appointments
-            .and_then(|it| RoomWitnesses::of_room(witnesses, (create, context.keys.room(create)), it))
+            .and_then(|it| {
+                RoomWitnesses::of_room(witnesses, (create, context.keys.room(create)), it)
+            })
             .or_else(|| self.operators_policy())
     }
 
@@ -506,7 +508,7 @@ impl View {
             progress,
             recency,
             updates: 0,
-leaps: 0,
+            leaps: 0,
             ban_holders: BanHolders::default(),
             heard: BTreeMap::new(),
             outbox,
@@ -532,7 +534,9 @@ impl Member {
             contacts: Mutex::new(residents::Contacts::new(view.progress.residents.clone())),
             room: RoomRef::of(&create),
             tables: Tables::of(&create),
-            in_step: Mutex::new(view.progress.certificate.is_none().then_some((view.progress.join, 0))),
+            in_step: Mutex::new(
+                view.progress.certificate.is_none().then_some((view.progress.join, 0)),
+            ),
             view: watch::Sender::new(view),
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),

@@ -74,7 +74,9 @@ pub(super) async fn keep_confirming(member: &Member) {
     loop {
         let is_due = |it: &View| (it.leaps != seen).then(|| it.clone());
         let mut view = member.until(is_due).await;
-        if view.progress.ending.is_some() || Box::pin(member.confirm_passed(&mut view)).await.is_ok() {
+        if view.progress.ending.is_some()
+            || Box::pin(member.confirm_passed(&mut view)).await.is_ok()
+        {
             seen = view.leaps;
         }
         sleep(TIMERS.feed.member_gap).await;
@@ -209,13 +211,16 @@ mod tests {
             // Each event with its ancestors.
             let mut pasts = vec![BTreeSet::from([id(0)])];
             let past = |pasts: &[BTreeSet<EventId>], of: &BTreeSet<EventId>| {
-                BTreeSet::from_iter(of.iter().flat_map(|it| pasts[it.as_bytes()[0] as usize].clone()))
+                BTreeSet::from_iter(
+                    of.iter().flat_map(|it| pasts[it.as_bytes()[0] as usize].clone()),
+                )
             };
             for number in 1..EVENTS {
                 pasts.push(&past(&pasts, &pick(number)) | &[id(number)].into());
             }
             let past = |of: &BTreeSet<EventId>| past(&pasts, of);
-            let is_tip = |it: &EventId, all: &BTreeSet<_>| !past(&(all - &[*it].into())).contains(it);
+            let is_tip =
+                |it: &EventId, all: &BTreeSet<_>| !past(&(all - &[*it].into())).contains(it);
             let [below_own, some, needed] = [(); 3].map(|()| pick(EVENTS));
             let heads = Vec::from_iter(some.iter().copied().filter(|it| is_tip(it, &some)));
             let candidates = Candidates {
@@ -226,7 +231,9 @@ mod tests {
                 leapt_to: Some(heads),
             };
             let ask = |events, of| {
-                std::future::ready(Ok(&BTreeSet::from_iter(events) & &past(&BTreeSet::from_iter(of))))
+                std::future::ready(Ok(
+                    &BTreeSet::from_iter(events) & &past(&BTreeSet::from_iter(of))
+                ))
             };
             let parents = candidates.sift(ask).await.unwrap().ids;
             let cited = BTreeSet::from_iter(parents[1..].iter().copied());

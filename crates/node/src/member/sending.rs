@@ -225,7 +225,8 @@ impl Member {
         }
 
         let mut entries = self.entries_for(&sketch, &view).await?;
-        let unmerged_join = Box::pin(self.restore_join(sketch.sender(), &view, &mut entries)).await?;
+        let unmerged_join =
+            Box::pin(self.restore_join(sketch.sender(), &view, &mut entries)).await?;
         if (!is_sure || mark.is_none())
             && let Some(in_force) = Box::pin(self.entry_that_answers(&draft, &entries)).await?
         {

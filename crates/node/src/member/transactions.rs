@@ -153,7 +153,8 @@ impl Member {
             sent = ask(&self.services, (&self.policy, Some(self)), self.room_id(), from) => sent?,
         };
         transactions.append(&mut old_transactions);
-        if let Some(second) = Box::pin(self.second_answer::<Sent>(&witness, ("sent", &from))).await {
+        if let Some(second) = Box::pin(self.second_answer::<Sent>(&witness, ("sent", &from))).await
+        {
             transactions.extend(second.transactions.into_iter().chain(second.old_transactions));
             has_more |= second.has_more;
         }

@@ -132,8 +132,10 @@ impl Member {
             return Err(DecodeError("the seals are of another room").into());
         }
         let keys = self.policy.keys();
-        let is_excluded =
-            |name: &str| !self.policy.families.are_independent(feeder, name) || self.services.convictions.is_convicted(name);
+        let is_excluded = |name: &str| {
+            !self.policy.families.are_independent(feeder, name)
+                || self.services.convictions.is_convicted(name)
+        };
         for signed in signatures.iter().filter(|it| seals.check(it, &keys).is_err()) {
             self.note_unusable(feeder, &signed.signature.server);
         }

@@ -43,8 +43,13 @@ impl RoomWitnesses {
         names.sort_unstable();
         names.truncate(MAX_WITNESSES_NAMED);
         let valid = keys.appointments().into_iter().filter_map(|it| Appointment::parse(&it));
-        let families = NotaryFamilies::new(&notaries_of(create), valid.map(|it| [it.by, it.appointed]));
-        Some(Self { policy: Policy::new(names, 1).ok()?, families, client: client.for_notaries(keys) })
+        let families =
+            NotaryFamilies::new(&notaries_of(create), valid.map(|it| [it.by, it.appointed]));
+        Some(Self {
+            policy: Policy::new(names, 1).ok()?,
+            families,
+            client: client.for_notaries(keys),
+        })
     }
 
     /// Whether an event that these servers have saved may be acknowledged. One notary's word is not enough.

@@ -49,7 +49,8 @@ impl Quorum {
 
     /// The votes for exactly this statement. Those of the sender and its family never count.
     pub fn supporting(&self, statement: &Statement, sender: &str) -> Vec<&Vote> {
-        let others = self.votes.iter().filter(|(witness, _)| self.families.are_independent(witness, sender));
+        let others =
+            self.votes.iter().filter(|(witness, _)| self.families.are_independent(witness, sender));
         others.map(|(_, vote)| vote).filter(|vote| vote.signed.statement == *statement).collect()
     }
 

@@ -7,8 +7,8 @@ use roomstate_event::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::keys::NotaryFamilies;
 use super::Failure;
+use crate::keys::NotaryFamilies;
 
 /// The field of a join's content that names who vouches for it in a restricted room.
 pub const AUTHORISER: &str = "join_authorised_via_users_server";

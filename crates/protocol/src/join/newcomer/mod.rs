@@ -139,8 +139,8 @@ impl Newcomer {
         let is_usable = remote.contact_of.is_some() || !template.has_authoriser();
         remote.request.end();
         if let Some(notaries) = &template.notaries {
- self.offered_notaries = Some((notaries.clone(), template.families.clone()));
-}
+            self.offered_notaries = Some((notaries.clone(), template.families.clone()));
+        }
         remote.template = Some(template);
         if is_usable && self.attempts.is_empty() {
             self.consider_notaries();

@@ -102,7 +102,8 @@ impl Newcomer {
                 || quorum.votes.get(*name).is_some_and(|it| it.signed.statement == *statement)
         };
         let signers = Vec::from_iter(quorum.questions.keys().filter(agrees));
-        let is_second = |name: &str| signers.iter().any(|it| self.families.are_independent(it, name));
+        let is_second =
+            |name: &str| signers.iter().any(|it| self.families.are_independent(it, name));
         let may_sign = |failure: &Failure| {
             !matches!(failure, Failure::Unreachable(_)) && failure.retry_after().is_some()
         };

@@ -110,7 +110,11 @@ fn a_sender_s_appointee_and_its_appointer_are_no_witnesses_for_it() {
         let script = Script { notaries: vec![sender, other], ..resident(20) };
         let world = || World::default().server(other, script.clone()).server("h", script.clone());
         let alone = world().contact(sender, script.clone()).run();
-        assert!((alone.sender(), alone.histories) == (sender, 1) && alone.ms < 1500, "{}", alone.ms);
+        assert!(
+            (alone.sender(), alone.histories) == (sender, 1) && alone.ms < 1500,
+            "{}",
+            alone.ms
+        );
         let helped = world().contact(sender, naming("h", script.clone())).run();
         assert_eq!((helped.sender(), helped.histories), ("h", 0));
     }
