@@ -4,10 +4,10 @@ import time
 from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import Hostile, event_id
 from lib.members import Links, Room
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
 
 
-@stated_limit
+@must_hold
 def member_catches_up_where_no_resident_may_send():
     """100 users join on one parent in a room where no resident's user may send messages, and it falls quiet. The member
     must come to the residents' state. In the control there are 40."""

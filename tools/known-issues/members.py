@@ -741,6 +741,7 @@ def one_notary_cannot_pass_another_event_off_as_a_retry_s():
     require(within(15, lambda: WORDS.encode() in room.admin.export(room.id)), "the send gets 200, and the room never has the message")
 
 
+@must_hold
 def one_notary_s_word_does_not_acknowledge_an_event():
     """A notary says that it has saved a member's message, and drops it. The member then loses its disk. The room must have the message."""
     room, member, has_begun = member_beside_a_lying_notary("deliver", {"saved": 64})
@@ -750,6 +751,7 @@ def one_notary_s_word_does_not_acknowledge_an_event():
     require(within(10, lambda: room.admin.state(room.id, event).status == 200), "no server has the acknowledged message")
 
 
+@must_hold
 def last_server_with_a_named_witness_can_talk():
     """A server has asked to be a member, and is a resident because its witness lacks the room. The only other server leaves.
     Its user must still be able to talk. In the control that server stays."""
@@ -763,7 +765,130 @@ def last_server_with_a_named_witness_can_talk():
     require((sent := patiently(10, lambda: try_send(server, room, {"body": "hello"}))).status == 200, f"a message gets {sent}")
 
 
-run(light=[last_server_with_a_named_witness_can_talk,
+@must_hold
+def one_notary_cannot_tell_a_member_that_a_banned_user_s_message_is_an_old_one():
+    """The notary that a member asks first calls every event an ancestor of every other. The member's pages must not show a
+    message that evades a ban. In the control it tells the truth."""
+    room, troll, liars = NotarisedRoom(), Hostile(), []
+    member = room.newcomer()
+
+    def meddle(notary, endpoint, body):
+        if endpoint == "ancestry" and (asked := json.loads(body)).get("of_first_loss") and not CONTROL:
+            liars.append(notary)
+            if liars[0] is notary:
+                return 200, json.dumps([True] * len(asked["events"])).encode()
+            time.sleep(0.1)
+    with set_up():
+        for notary in room.witnesses:
+            Front(room.links, member, notary).meddle = lambda endpoint, body, _, notary=notary: meddle(notary, endpoint, body)
+        join, auth = troll.become_member(room.admin, room.id)
+        carrier = Hostile()
+        _, its_auth = carrier.become_member(room.admin, room.id)
+        ban = room.admin.set_membership(room.id, troll.user, "ban")
+        evasion = troll.message(room.id, [join], auth, "evasion")
+        merge = carrier.message(room.id, [ban, event_id(evasion)], its_auth, "merge")
+        for resident in room.residents:
+            resident.post([canonical(evasion), canonical(merge)])
+        require_alike(room.residents, room.id, event_id(merge))
+        room.settle()
+        room.let_in(member)
+    page = member.call(in_room(room.id, "messages?limit=20"))
+    require(page.status in BUSY and not CONTROL or b"merge" in page.body and b"evasion" not in page.body, f"its page is {page}")
+
+
+@must_hold
+def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
+    """A member's message is acknowledged while it has no feed. Its moderator's ban and demotion follow, and then more than a frame
+    holds. The member's next message must not undo the ban. In the control the member is fed all along."""
+    room, troll, has_no_feed = Room(), Hostile(), []
+    member, moderator = room.newcomer(), room.witnesses[1]
+
+    def meddle(endpoint, *_):
+        return (503, b"") if not CONTROL and (endpoint == "page" or endpoint == "feed" and has_no_feed) else None
+    with set_up():
+        for resident in room.residents:
+            Front(room.links, member, resident).meddle = meddle
+        room.set_levels(users={moderator.user: 50})
+        _, auth = troll.become_member(room.admin, room.id)
+        room.settle()
+        room.let_in(member)
+        has_no_feed.append(room.links.cut_off(member))
+        time.sleep(1)
+        room.links.heal()
+        require_alike(room.residents, room.id, member.say(room.id))
+        require_alike(room.residents, room.id, moderator.set_membership(room.id, "@victim:elsewhere", "ban"))
+        last, lines = room.set_levels(users={}), []
+        for number in range(1200):
+            lines.append(canonical(event := troll.event(room.id, "m.room.message", {}, [last], auth, depth=50 + number)))
+            last = event_id(event)
+        room.admin.post(lines)
+        require_alike(room.residents, room.id, last)
+        has_no_feed.clear()
+        require(within(60, lambda: last.encode() in member.state(room.id).body), "the member does not get the newest heads")
+        require_alike(room.residents, room.id, said := member.say(room.id))
+    require(room.admin.membership(room.id, "@victim:elsewhere", said) == "ban", "the member's message has undone the ban")
+
+
+def member_with_an_answer_to_a_vanished_message(flags):
+    """Cut off with its feeder and one witness, a member answers a message. Those two go for good before any feed
+    brings the answer. In the control nobody is cut off."""
+    room = Room("F G")
+    feeder, witness = room.others[0], room.witnesses[2]
+    with set_up():
+        member = room.newcomer(flags)
+        if not flags:
+            name_witnesses(member, [witness])
+        room.let_in(member)
+        if not CONTROL:
+            room.links.cut_off(member, feeder, witness)
+            time.sleep(1)
+        last = feeder.say(room.id)
+        require(within(60, lambda: last.encode() in member.state(room.id).body), "the message does not become the member's head")
+        feeder.kill()
+        answer = member.say(room.id)
+        require_alike([room.others[1]] * CONTROL + [witness], room.id, answer)
+        witness.kill()
+        room.links.heal()
+    return room, member, answer
+
+
+@must_hold
+def member_talks_on_although_its_last_message_s_parent_has_vanished():
+    """Its other witnesses lack that parent. Its next message must get through, and the earlier one too if its holder returns."""
+    room, member, answer = member_with_an_answer_to_a_vanished_message(["--threshold=1"])
+    texts = (str(number) for number in range(10**6))
+    require((sent := patiently(70, lambda: try_send(member, room.id, {"body": next(texts)}))).status == 200, f"a message gets {sent}")
+    room.witnesses[2].start()
+    require_alike([room.admin], room.id, answer, 60)
+
+
+@must_hold
+def member_becomes_a_resident_although_its_last_message_s_parent_has_vanished():
+    """Its only witness has gone with that parent. It must become a resident, and must not deny the message."""
+    room, member, answer = member_with_an_answer_to_a_vanished_message([])
+    is_resident = within(60, lambda: member.join(room.id, room.others[1:], "resident", 10).reached("resident"))
+    require(is_resident, f"the join stays at {join_status(member, room.id).get('stage')}")
+    require((reply := member.state(room.id, answer)).status != 404, f"its acknowledged message gets {reply}")
+    room.witnesses[2].start()
+    require_alike([member, room.admin], room.id, answer, 60)
+
+
+@must_hold
+def status_lists_a_suspended_membership():
+    """A member restarts without witnesses. Its status must still list the room. In the control it keeps them."""
+    room = Room()
+    member = room.let_in()
+    member.kill()
+    name_witnesses(member, room.witnesses * CONTROL)
+    listed = start_unready(member).ok("the rooms", f"{API}/rooms").json["memberships"]
+    require([it["room_id"] for it in listed] == [room.id] and CONTROL != ("suspended" in str(listed)), f"it lists {listed}")
+
+
+run(light=[last_server_with_a_named_witness_can_talk, status_lists_a_suspended_membership,
+           one_notary_cannot_tell_a_member_that_a_banned_user_s_message_is_an_old_one,
+           member_cites_no_event_of_its_own_that_has_passed_in_a_gap,
+           member_talks_on_although_its_last_message_s_parent_has_vanished,
+           member_becomes_a_resident_although_its_last_message_s_parent_has_vanished,
            one_notary_cannot_pass_another_event_off_as_a_retry_s, one_notary_s_word_does_not_acknowledge_an_event,
            acknowledged_event_brings_its_parents_from_a_banned_side,
            retry_is_not_doubled_on_the_word_of_a_notary_that_has_left, continued_join_lets_a_kicked_user_in,

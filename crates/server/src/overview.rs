@@ -10,7 +10,6 @@ use roomstate_api::overview::{
 };
 use roomstate_event::RoomId;
 use roomstate_node::join::JoinStatus;
-use roomstate_node::member::Member;
 use roomstate_node::rooms::{Claim, is_stuck};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
 use tokio::time::timeout;
@@ -83,12 +82,11 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
 
 /// The rooms for which a membership answers.
 pub(crate) fn memberships(server: &Server) -> Vec<MembershipOverview> {
-    let members = server.members.all().into_iter();
-    let members = members.filter(Member::is_in_charge);
-    Vec::from_iter(members.map(|member| MembershipOverview {
-        room_id: member.room_id().into(),
-        room_version: member.create().version(),
-        member: member.status(),
+    let statuses = server.members.statuses().into_iter();
+    Vec::from_iter(statuses.map(|(create, member)| MembershipOverview {
+        room_id: create.room_id().into(),
+        room_version: create.version(),
+        member,
     }))
 }
 

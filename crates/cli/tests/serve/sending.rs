@@ -185,7 +185,7 @@ fn a_server_that_was_meant_to_be_a_member_gives_no_event_to_a_contact_that_has_l
     eventually(|| holds(&node, &harbor.room, &leave));
 
     let secret = harbor.try_say(&node, "new", "secret");
-    assert!(secret.retry_after, "{}", secret.json);
+    assert_eq!(secret.status, 200, "{}", secret.json);
     assert!(!holds(host, &harbor.room, secret.json["event_id"].as_str().unwrap()));
 }
 

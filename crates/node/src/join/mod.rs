@@ -9,6 +9,7 @@
 //! room's notaries, if they are its witnesses. `resident` is the contact's side.
 
 mod automatic;
+mod clearing;
 pub mod client;
 mod cross_check;
 mod erasure;
@@ -19,6 +20,7 @@ mod history;
 mod history_memory;
 mod membership;
 mod newcomer;
+mod next_step;
 mod parts;
 mod pending;
 mod progress;
@@ -429,9 +431,9 @@ impl Joins {
             return Ok(());
         }
         if !is_same || self.members.in_charge(&older.room_id).is_some() {
-            self.members.end(&older.room_id, Successor::Other).await?;
+            return self.clear(&older.room_id, Successor::Other).await;
         }
-        stages::remove_state_files(self, older).await
+        self.remove_state_files(&older.room_id).await
     }
 
     fn take_up(self: &Arc<Self>, plain: Arc<dyn PlainJoins>, saved: SavedJoin) {
@@ -484,15 +486,12 @@ impl Joins {
             let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
             errors::blocking_job(move || rooms.discard(&room_id)).await?;
         }
-        self.members.end(room_id, Successor::None).await.map_err(JobError::from)?;
+        self.clear(room_id, Successor::None).await?;
         if let Some(Ok((_, create))) = join.as_ref().and_then(|it| it.read(SavedJoin::events)) {
             self.members.erase_own_events(&create).await?;
         }
-        let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
-        let copy = self.rooms.context().folder.current_state_file(room_id);
+        let key = room_id.to_owned();
         let delete = move |records: &mut _| {
-            roomstate_store::remove_if_there(&file)?;
-            crate::member::remove_whole_state(&copy)?;
             let was_stored = saved::delete(records, &key)?;
             Ok((was_stored, records.scrub()?))
         };

@@ -9,19 +9,19 @@ use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::join::residency::HeadStart;
 use roomstate_protocol::{Backoff, Timers};
-use roomstate_store::remove_if_there;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
 use super::goal::{Circumstances, Goal};
 use super::newcomer::holders_of;
+use super::next_step::{Facts, RoomCopy, Step};
 use super::{
     Join, JoinError, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal,
 };
 use super::{cross_check, erasure, feeders};
 use super::{membership, newcomer, refusals, residency, unwitnessed, upkeep, whole_state};
-use crate::member::{Beginning, Member, Seed, Successor, remove_whole_state, seed_while_there};
-use crate::{JobError, Standing, errors};
+use crate::member::{Beginning, Member, Seed, Successor, seed_while_there};
+use crate::{JobError, Standing};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
     its user can talk. To talk at once, name witnesses that hold the room (--witness, or \
@@ -153,7 +153,7 @@ impl NewJoin {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
             earlier.ended.cancel();
             // They have missed the redactions since the earlier join ended.
-            remove_state_files(joins, join).await?;
+            joins.remove_state_files(&join.room_id).await?;
         }
         match beginning {
             Some(beginning) => {
@@ -167,8 +167,7 @@ impl NewJoin {
                 }
             }
             None => {
-                let ending = joins.members.end(&join.room_id, Successor::JoinOf(user.clone()));
-                ending.await.map_err(JobError::from)?;
+                joins.clear(&join.room_id, Successor::JoinOf(user.clone())).await?;
             }
         }
         // The copy is the one to keep, since it has no spare capacity.
@@ -260,10 +259,12 @@ async fn until_room_is_found_lacking(joins: &Joins, join: &Join) {
         let is_settled = joins.residency.replicas.has_room_list()
             && rooms.context().losses.unreadable(room_id).is_none()
             && rooms.get(room_id).is_none_or(|it| it.summary().standing == Standing::Joining);
-        if is_settled
-            && rooms.require_not_deleted(room_id).is_ok()
-            && join.read(|it| it.status.withdrawn) == Some(None)
-        {
+        let copy = match rooms.require_not_deleted(room_id) {
+            Err(_) => RoomCopy::Deleted,
+            Ok(()) if is_settled => RoomCopy::Lacking,
+            Ok(()) => RoomCopy::Unsettled,
+        };
+        if join.read(|it| Facts::of(it, copy).next_step()) == Some(Step::FetchAgain) {
             return;
         }
         sleep(Timers::DEFAULT.join.membership_check).await;
@@ -384,11 +385,16 @@ async fn watch_after_early_handover(joins: &Joins, join: &Join, member: &Member)
     }
 }
 
-/// Has the join go on to stage 3 if this server cannot be a member, unless it was told to stay one.
+/// Has the join go on to stage 3 if no feed can keep this server up to date. Its operator can name other
+/// witnesses, so their absence does not overrule a wish to stay a member.
 async fn reside_if_never_fed(member: &Member, join: &Join) {
-    if join.read(|it| it.goal.is_open() && it.goal.until() < Stage::Resident) == Some(true) {
-        member.until_witnesses_are_absent().await;
-        tracing::warn!(room = %join.room_id, "too few witnesses are in the room, so this server fetches its history");
+    if let Some(goal) = join.read(|it| it.goal).filter(|it| it.until() < Stage::Resident) {
+        let reason = tokio::select! {
+            biased;
+            () = member.until_witnesses_are_absent(), if goal.is_open() => "too few witnesses are in the room",
+            () = member.until_feeds_are_too_narrow() => "nobody merges the room's forward extremities",
+        };
+        tracing::warn!(room = %join.room_id, "{reason}, so this server fetches its history");
         let _ = join.save(|saved| saved.goal.reside_unasked()).await;
     }
     std::future::pending().await
@@ -396,34 +402,16 @@ async fn reside_if_never_fed(member: &Member, join: &Join) {
 
 async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
-    // The history of a join that is given up as lost may yet come, and then the join holds again.
     let is_lost = |it: &SavedJoin| it.status.withdrawn == Some(Withdrawal::Lost);
-    // So may one that only a notary's word has ended.
-    let is_in_doubt = |it: &SavedJoin| {
-        it.rests_on_notaries()
-            && it.goal.until() == Stage::Resident
-            && it.status.may_be_reinstated()
-    };
-    let goes_on = |it: &SavedJoin| {
-        (it.status.error.is_none() || is_lost(it) || is_in_doubt(it))
-            && it.status.stage < Stage::Resident
-    };
+    let next_step = |it: &SavedJoin| Facts::of(it, RoomCopy::Unsettled).next_step();
     loop {
-        join.until(|it| {
-            it.status.stage == Stage::Resident || !it.status.may_be_reinstated() || is_in_doubt(it)
-        })
-        .await;
-        let saved = join.read(|it| goes_on(it).then(|| Box::new(it.clone())));
-        let Some(saved) = saved.flatten() else { return };
-        // A member may wait for good, so it keeps nothing meanwhile.
-        if saved.goal.until() < Stage::WholeState && saved.status.stage == Stage::Verified {
-            drop(saved);
-            join.until(|saved| saved.goal.until() >= Stage::WholeState).await;
-            continue;
-        }
-        let outcome = match saved.status.stage {
-            Stage::Unverified => plain.finish(join, &saved).await.map_err(JobError::from),
-            _ => {
+        join.until(|it| next_step(it) != Step::Wait).await;
+        let Some(saved) = join.read(|it| Box::new(it.clone())) else { return };
+        let outcome = match next_step(&saved) {
+            Step::Wait => continue,
+            Step::None | Step::FetchAgain => return,
+            Step::Verify => plain.finish(join, &saved).await.map_err(JobError::from),
+            Step::Fetch => {
                 Box::pin(async { stages_2_and_3(joins, join, &saved.verified_join()?).await }).await
             }
         };
@@ -469,13 +457,13 @@ async fn stages_2_and_3(
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
     // The files are removed first, since nothing would remove them after the last stage is saved.
     // Readers that have them open can go on.
-    remove_state_files(joins, join).await?;
+    joins.remove_state_files(&join.room_id).await?;
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
             cross_check::until_handed_over(join, &member).await;
         } else if let Some(room) = joins.rooms.get(&join.room_id) {
             // A membership is suspended while the settings give it no witnesses.
-            joins.members.end(&join.room_id, Successor::Other).await?;
+            joins.clear(&join.room_id, Successor::Other).await?;
             joins.members.hand_own_events_now(&room).await?;
         }
         // Whoever waits for this stage hears nothing after it, and the user may be out by now.
@@ -500,7 +488,7 @@ async fn keep_whole_state(
     if let Some(member) = joins.members.get(&join.room_id).filter(Member::has_outdated_state_files)
     {
         *join.state_file.lock() = None;
-        remove_state_files(joins, join).await?;
+        joins.remove_state_files(&join.room_id).await?;
         member.note_state_files_removed().await?;
     }
     let path = joins.rooms.context().folder.state_file(&join.room_id);
@@ -555,13 +543,6 @@ fn with_present_residents(
         residents: others.into_iter().chain(named).collect(),
         ..verified.clone()
     })
-}
-
-pub(super) async fn remove_state_files(joins: &Joins, join: &Join) -> Result<(), JobError> {
-    let folder = &joins.rooms.context().folder;
-    let (path, copy) = (folder.state_file(&join.room_id), folder.current_state_file(&join.room_id));
-    let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
-    errors::blocking_job(move || remove().map_err(JobError::unavailable)).await
 }
 
 async fn give_stage_2_its_head_start(join: &Join) {

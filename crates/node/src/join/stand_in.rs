@@ -14,7 +14,7 @@ use roomstate_federation::ClientError;
 use roomstate_protocol::Timers;
 use roomstate_protocol::feed::wire::{Delivery, Receipt};
 
-use super::{Joins, MAX_CONTACTS, refusals};
+use super::{Joins, MAX_CONTACTS, refusals, standing};
 use crate::rooms::other_servers;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 
@@ -42,8 +42,7 @@ impl Joins {
         if self.is_saved_by_any(&those_in(&room, residents).await?, event).await {
             return Ok(());
         }
-        // An operator who has named witnesses can bring one into the room, and has asked for a second disk.
-        if witnesses.is_empty() && self.is_last_resident(&room, event).await? {
+        if self.is_last_resident(&room, event).await? {
             return Ok(());
         }
         Err(JobError::overloaded(
@@ -51,15 +50,20 @@ impl Joins {
         ))
     }
 
-    /// Whether there is nobody to wait for: each other server of the room, if any, is a member or speaks only Matrix.
+    /// Whether there is nobody to wait for: each witness and each other server of the room says that it has no
+    /// copy, or speaks only Matrix.
     async fn is_last_resident(&self, room: &RoomHandle, event: &Pdu) -> Result<bool, JobError> {
         let others = room.run_admitted(Priority::Live, other_servers).await?;
+        let all = others.iter().chain(&self.rooms.context().settings.witnesses.servers);
         let lacks_room = async |name: &ServerName| {
+            if name == self.name() || standing::has_gone(room, name).await {
+                return true;
+            }
             let answer = refusals::ask(&self.parts.client, name, event).await;
             matches!(answer, Err(ClientError::Refused(it)) if matches!(&*it.errcode, "M_NOT_FOUND" | "M_UNRECOGNIZED"))
         };
         Ok(others.len() <= MAX_CONTACTS
-            && !join_all(Vec::from_iter(others.iter().map(lacks_room))).await.contains(&false))
+            && !join_all(Vec::from_iter(all.map(lacks_room))).await.contains(&false))
     }
 
     async fn is_saved_by_any(&self, servers: &BTreeSet<ServerName>, event: &Pdu) -> bool {

@@ -144,7 +144,7 @@ pub(super) fn silence() -> JobError {
 }
 
 /// Whether a server has had users in the room, and has none now. Its silence then hides nothing.
-async fn has_gone(room: &RoomHandle, name: &ServerName) -> bool {
+pub(super) async fn has_gone(room: &RoomHandle, name: &ServerName) -> bool {
     let name = name.clone();
     let look = move |room: &mut LiveRoom| {
         Ok(room.present().has_had_user(&name) && !room.present().is_in_room(&name)?)

@@ -87,7 +87,12 @@ impl Member {
             failure = "they have not answered in time".into();
         }
         self.fate_of(id).unwrap_or(Err(MemberError::Undelivered(*id, failure)))?;
-        if was_outgoing { Ok(()) } else { Box::pin(self.deliver_if_owed(*id)).await }
+        let is_settled = |it: &View| it.outgoing(id).is_some() || was_outgoing && it.owed == 0;
+        if is_settled(&self.view.borrow()) {
+            Ok(())
+        } else {
+            Box::pin(self.deliver_if_owed(*id)).await
+        }
     }
 
     fn is_saved(&self, event: &Outgoing) -> bool {
@@ -307,6 +312,7 @@ async fn offer_again(member: &Member) {
     };
     if offered.is_err() {
         member.relay_ancestors(&Vec::from_iter(all.into_iter().map(|it| it.pdu))).await;
+        let _ = member.set_outbox_aside().await;
     }
 }
 

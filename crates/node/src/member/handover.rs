@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use super::ending::{Ending, Handover};
 use super::entries::{Row, blank_at, entry_at};
 use super::extent::LARGEST_GAP;
+use super::own_copies::Left;
 use super::progress::{OWED, Progress, ids_of};
 use super::timeline::{has_had, prune};
 use super::{Inner, Member, TIMERS, View, links, outgoing};
@@ -37,7 +38,7 @@ struct Survey {
     refused: Vec<EventId>,
     /// Whether no feed can move the member's heads, which may have vanished with their holders.
     is_stranded: bool,
-    /// Whether the room has taken all of our events that have left the outbox.
+    /// Whether the room has taken all of our state events that have left the outbox.
     has_own_copies: bool,
 }
 
@@ -86,7 +87,7 @@ impl Member {
             survey = self.read_on(survey).await?.0;
         }
         let _no_more_events = self.authoring.lock().await;
-        survey.has_own_copies = self.services.hand_own_events_to(room).await?;
+        survey.has_own_copies = self.services.hand_own_events_to(room).await? < Left::StateEvents;
         let (mut survey, view) = self.read_on(survey).await?;
         let seen = (view.progress.head_ids(), view.progress.timeline);
         if survey.until < seen.1.next {
@@ -165,7 +166,7 @@ fn take_over(
     let unmerged = lacked.iter().filter(|it| it.1.is_some_and(|at| at + HANDED_OVER >= *until));
     let unmerged = Vec::from_iter(unmerged.map(|it| it.0));
     let has = |id: &EventId| room.position(id).is_some();
-    // The member's heads can be given up, but nothing that it has acknowledged.
+    // The member's heads can be given up, but no state that it has acknowledged. Its messages stay owed.
     let may_leave_heads = *is_stranded && *has_own_copies && outgoing::fits_on(&outbox, has);
     let readiness = progress.readiness(&unmerged, may_leave_heads, has);
     member_erasures::hand_to(room)?;
@@ -174,7 +175,7 @@ fn take_over(
     }
     refused.iter().try_for_each(|id| crate::policy::note_answer(room, id, false))?;
     let committed = outgoing::committed(&outbox);
-    for (index, event) in outbox.into_iter().map(|event| event.pdu).enumerate() {
+    for (index, event) in outbox.iter().map(|event| event.pdu.clone()).enumerate() {
         if room.position(&event.id()).is_none()
             && event.prev_events().iter().all(|id| room.holds(id))
             && (index < committed || room.present().check(&event).is_ok())
@@ -183,7 +184,9 @@ fn take_over(
         }
     }
     let heads = progress.head_ids();
-    lacked.extend(heads.iter().filter(|id| room.position(id).is_none()).map(|id| (*id, None)));
+    let acknowledged = outbox[..outgoing::acknowledged(&outbox)].iter().map(|it| it.pdu.id());
+    let reported = heads.iter().copied().chain(acknowledged);
+    lacked.extend(reported.filter(|id| room.position(id).is_none()).map(|id| (id, None)));
     let limit = if readiness == Readiness::Continues { LARGEST_GAP } else { 0 };
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), &heads));

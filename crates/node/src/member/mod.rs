@@ -67,12 +67,14 @@ use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, now};
+use roomstate_protocol::feed::wire::MAX_HEADS;
 use roomstate_protocol::feed::{BanHolders, Recency};
 use roomstate_protocol::witness::Age;
 use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Database, Loss};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
@@ -103,8 +105,8 @@ const ENOUGH_RESIDENTS: usize = 3;
 pub struct Members {
     services: Arc<Services>,
     by_room: Arc<RwLock<BTreeMap<RoomId, Member>>>,
-    /// The stored memberships that cannot go on, because the settings name no witnesses.
-    suspended: Arc<Mutex<BTreeMap<RoomId, Tables>>>,
+    /// The create events of the stored memberships that cannot go on, because the settings name no witnesses.
+    suspended: Arc<Mutex<BTreeMap<RoomId, Pdu>>>,
 }
 
 /// What a member needs from the rest of the server.
@@ -223,7 +225,7 @@ struct View {
 }
 
 /// How this server stands in a room of which it is a member.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct MemberStatus {
     /// The resident whose feed it follows, if one is audible. A quiet room may have none.
     #[schema(value_type = Option<String>)]
@@ -295,7 +297,7 @@ impl Members {
                     room = create.room_id(),
                     "this server was a member of the room, which needs witnesses: name some, or join again to become a resident"
                 );
-                members.suspended.lock().insert(create.room_id().into(), Tables::of(&create));
+                members.suspended.lock().insert(create.room_id().into(), create);
                 continue;
             };
             // A handover has given out positions beyond the timeline's end, and nothing follows it.
@@ -409,7 +411,7 @@ impl Members {
             (self.by_room.write().remove(room_id), self.services.context.records.clone());
         self.services.memberships.fetch_sub(member.iter().len(), Ordering::Relaxed);
         async move {
-            if let Some(tables) = suspended {
+            if let Some(tables) = suspended.as_ref().map(Tables::of) {
                 let erase = move |database: &mut Database| {
                     tables.owe_all(database, OUTBOX)?;
                     tables.erase(database)?;
@@ -434,6 +436,22 @@ impl Members {
     /// The rooms of all such memberships.
     pub fn suspended(&self) -> Vec<RoomId> {
         self.suspended.lock().keys().cloned().collect()
+    }
+
+    /// How this server stands in each room for which a membership answers, or would with witnesses.
+    pub fn statuses(&self) -> Vec<(Pdu, MemberStatus)> {
+        let warning = "This membership is suspended, because the settings name no witnesses. Name some, \
+                       or join with `until: resident`.";
+        let suspended = MemberStatus {
+            stale: true,
+            read_only: true,
+            warnings: vec![warning.into()],
+            ..MemberStatus::default()
+        };
+        let running = self.all().into_iter().filter(Member::is_in_charge);
+        let mut all = Vec::from_iter(running.map(|it| (it.create.clone(), it.status())));
+        all.extend(self.suspended.lock().values().map(|it| (it.clone(), suspended.clone())));
+        all
     }
 
     /// The membership of a room, also one that has ended.
@@ -619,6 +637,29 @@ impl Member {
             || !self.contacts.lock().lacks_witnesses
         {
             tokio::time::sleep(TIMERS.feed.member_stale).await;
+        }
+    }
+
+    /// Waits until the room has more forward extremities than any feed has heads, and nobody merges them. The
+    /// witnesses show that by calling its heads outdated for longer than a change of feeders takes.
+    pub(crate) async fn until_feeds_are_too_narrow(&self) {
+        let is_full = |View { progress, .. }: &View| {
+            progress.heads.seals.len() == MAX_HEADS
+                && progress.unmerged > 0
+                && progress.ending.is_none()
+        };
+        let is_outdated = |view: &View| {
+            let recency = self.recency(view);
+            recency.is_stale(now().time, &TIMERS) && !recency.is_read_only(now().time, &TIMERS)
+        };
+        loop {
+            self.until(|it| (is_full(it) && is_outdated(it)).then_some(())).await;
+            let has_recovered = self.until(|it| (!is_outdated(it)).then_some(()));
+            if timeout(TIMERS.feed.feed_renewal, has_recovered).await.is_err()
+                && is_full(&self.view.borrow())
+            {
+                return;
+            }
         }
     }
 

@@ -52,11 +52,16 @@ pub(super) fn committed(outbox: &[Outgoing]) -> usize {
     acknowledged(outbox).max(outbox.len().saturating_sub(1))
 }
 
-/// Whether a room has, or can take, every event that may have been acknowledged.
+/// Whether a room has, or can take, every state event that may have been acknowledged.
 pub(super) fn fits_on(outbox: &[Outgoing], has: impl Fn(&EventId) -> bool) -> bool {
     let events = &outbox[..acknowledged(outbox)];
-    let is_at_hand = |id: &EventId| has(id) || events.iter().any(|it| it.pdu.id() == *id);
-    events.iter().all(|it| has(&it.pdu.id()) || it.pdu.prev_events().iter().all(is_at_hand))
+    let mut taken = Vec::new();
+    events.iter().all(|Outgoing { pdu, .. }| {
+        let fits =
+            has(&pdu.id()) || pdu.prev_events().iter().all(|id| has(id) || taken.contains(id));
+        taken.extend(fits.then(|| pdu.id()));
+        fits || pdu.state_key().is_none()
+    })
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::delivery::{Outcome, Refusal};
 use super::outgoing::Outgoing;
 use super::own_copies;
-use super::progress::OWED;
+use super::progress::{OUTBOX, OWED};
 use super::{Inner, Member, MemberError, TIMERS, View};
 
 /// So many fit in one delivery, however large they are.
@@ -43,6 +43,33 @@ impl Member {
                 view.owed += usize::from(own_copies::owe(member.tables, database, id)?);
             }
             view.progress.own.note_check(&own, &all, &reached);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Makes the outbox owed if it builds on a branch that fresh heads lack, which may have vanished. All later
+    /// events would wait behind it. It must have only messages, since the state would lack anything else.
+    pub(super) async fn set_outbox_aside(&self) -> Result<(), MemberError> {
+        let view = self.view.borrow().clone();
+        if self.status().stale || view.beyond_heads().any(|it| it.state_key().is_some()) {
+            return Ok(());
+        }
+        let cited = view.beyond_heads().flat_map(Pdu::prev_events).copied();
+        let cited = BTreeSet::from_iter(cited.filter(|id| view.outgoing(id).is_none()));
+        let (asked, heads) = (Vec::from_iter(cited.clone()), view.progress.head_ids());
+        if self.older_than_gap(&asked, &heads).await? == cited {
+            return Ok(());
+        }
+        let _turn = self.authoring.lock().await;
+        self.write(move |member, database, now| {
+            if now.beyond_heads().map(Pdu::id).eq(view.beyond_heads().map(Pdu::id)) {
+                member.tables.owe_all(database, OUTBOX)?;
+                for event in std::mem::take(&mut now.outbox) {
+                    own_copies::erase_if_covered(member, database, &event.pdu.id())?;
+                }
+                now.owed = member.tables.count(database, OWED)?;
+            }
             Ok(())
         })
         .await

@@ -20,6 +20,20 @@ use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 /// So many of its newest events can a member offer again.
 const MOST_COPIES: u64 = 50_000;
 
+/// Which of our events a room has not taken, because it lacks their parents.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Left {
+    Nothing,
+    Messages,
+    StateEvents,
+}
+
+impl Left {
+    fn of(event: &Pdu) -> Self {
+        if event.state_key().is_some() { Self::StateEvents } else { Self::Messages }
+    }
+}
+
 /// Keeps an event that the heads lead to.
 pub(super) fn keep(
     member: &Inner,
@@ -151,7 +165,7 @@ impl Members {
                 context.stop.spawn(async move {
                     // The rest waits for its parents, which a partition may keep away.
                     while !room.is_closed()
-                        && !services.hand_own_events_to(&room).await.unwrap_or(false)
+                        && services.hand_own_events_to(&room).await.ok() != Some(Left::Nothing)
                     {
                         sleep(TIMERS.feed.member_gap).await;
                     }
@@ -163,8 +177,8 @@ impl Members {
 
 impl Services {
     /// Gives a room the copies whose parents it has, and deletes those: no redaction would reach them any
-    /// more. Says whether none is left.
-    pub(super) async fn hand_own_events_to(&self, room: &RoomHandle) -> Result<bool, JobError> {
+    /// more.
+    pub(super) async fn hand_own_events_to(&self, room: &RoomHandle) -> Result<Left, JobError> {
         let records = &self.context.records;
         let (create, tables) = (room.create().clone(), Tables::of(room.create()));
         let read = move |database: &mut Database| {
@@ -175,7 +189,7 @@ impl Services {
         let (rows, mut events) = records.run(read).await?;
         if rows == 0 {
             self.owed_to_rooms.lock().remove(room.room_id());
-            return Ok(true);
+            return Ok(Left::Nothing);
         }
         events.sort_by_key(Pdu::depth);
         let admit = move |room: &mut LiveRoom| {
@@ -202,10 +216,13 @@ impl Services {
         let ((taken, waiting), version) = (room.run(Priority::Live, admit).await?, room.version());
         self.owed_to_rooms.lock().insert(room.room_id().clone(), waiting);
         let delete = move |database: &mut Database| {
-            let mut left = 0;
+            let (mut left, mut kind) = (0, Left::Nothing);
             for table in [OWN_COPIES, OWED] {
                 let stays = |key: &[u8], json: &[u8]| {
-                    !taken.contains(key) && Pdu::parse(json, version).is_ok()
+                    let event =
+                        (!taken.contains(key)).then(|| Pdu::parse(json, version).ok()).flatten();
+                    kind = kind.max(event.as_ref().map_or(Left::Nothing, Left::of));
+                    event.is_some()
                 };
                 tables.retain(database, table, stays)?;
                 left += tables.count(database, table)?;
@@ -213,12 +230,12 @@ impl Services {
             if left == 0 {
                 tables.clear(database, OWN_ORDER)?;
             }
-            Ok(left)
+            Ok((left, kind))
         };
-        let left = records.run(delete).await?;
+        let (left, kind) = records.run(delete).await?;
         if left < rows {
             records.scrub_soon();
         }
-        Ok(left == 0)
+        Ok(kind)
     }
 }

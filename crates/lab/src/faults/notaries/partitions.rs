@@ -120,10 +120,11 @@ impl Story {
 
     async fn notary_is_banned_beyond_a_partition(&self) -> Result<()> {
         self.count("notary banned beyond a partition");
-        self.join_on_a_notary(&[CONTACT]).await?;
+        self.join_on_a_notary(&[CONTACT, SECOND_CONTACT]).await?;
         sleep(SETTLING).await;
-        self.cut_off(&[MEMBER, NOTARY]);
+        self.cut_off(&[MEMBER, NOTARY, SECOND_CONTACT]);
         self.ban(NOTARY).await?;
+        self.ban(SECOND_CONTACT).await?;
         let heal = async {
             sleep(SETTLING).await;
             self.cut_off(&[]);
