@@ -827,6 +827,8 @@ def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
         require(within(60, lambda: last.encode() in member.state(room.id).body), "the member does not get the newest heads")
         require_alike(room.residents, room.id, said := member.say(room.id))
     require(room.admin.membership(room.id, "@victim:elsewhere", said) == "ban", "the member's message has undone the ban")
+    parents = room.admin.ok("an event", in_room(room.id, f"events/{escape(said)}")).json["prev_events"]
+    require(parents == [last], f"it cites {len(parents)} events")
 
 
 def member_with_an_answer_to_a_vanished_message(flags):
@@ -880,7 +882,7 @@ def status_lists_a_suspended_membership():
     member = room.let_in()
     member.kill()
     name_witnesses(member, room.witnesses * CONTROL)
-    listed = start_unready(member).ok("the rooms", f"{API}/rooms").json["memberships"]
+    listed = start_unready(member).ok("the rooms", f"{API}/rooms").json.get("memberships", [])
     require([it["room_id"] for it in listed] == [room.id] and CONTROL != ("suspended" in str(listed)), f"it lists {listed}")
 
 

@@ -488,10 +488,13 @@ impl Parents {
     }
 
     /// Whether the last choice left a far branch that even a feed should have merged by now (rule 9). In a quiet
-    /// room no event does, and until then a witness cannot tell a member that its feed lacks the branch.
+    /// room no event is to be waited for, and members are stale meanwhile.
     pub fn has_overdue_branch(&self, now: Time, room: &mut impl Graph) -> bool {
-        !self.deferred.is_empty()
-            && self.is_merge_due(now, room, self.timers.parents.feed_merge_overdue)
+        let timers = &self.timers.parents;
+        let quiet_for = now.since(self.arrivals.of(room.end().back(1)));
+        let is_quiet = self.observed == room.end() && quiet_for >= *timers.merge_quiet_period.end();
+        let overdue = if is_quiet { timers.merge_overdue } else { timers.feed_merge_overdue };
+        !self.deferred.is_empty() && self.is_merge_due(now, room, overdue)
     }
 
     /// The forward extremities that a feed's `heads` leave out, and that its members should see

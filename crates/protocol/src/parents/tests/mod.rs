@@ -122,6 +122,24 @@ impl Server {
 }
 
 #[test]
+fn a_quiet_room_does_not_leave_a_join_from_amid_a_backlog_to_later_events() {
+    for (seed, is_quiet) in (0..20).map(|it| (it, it % 2 == 0)) {
+        let mut server = Server::new(seed);
+        server.parents.expect_backlog(server.now, &mut server.room);
+        let mut tip = server.room.chain(&[TIP], 1500);
+        let parents = server.for_template(WIDE);
+        server.room.chain(&parents, 1);
+        server.parents.note_backlog(server.now.time, false);
+        for _ in 0..12 {
+            tip = if is_quiet { tip } else { server.room.chain(&[tip], 1) };
+            assert_eq!(server.for_feed(), [tip]);
+            server.wait(Duration::from_secs(1));
+        }
+        assert_eq!(server.parents.has_overdue_branch(server.now.time, &mut server.room), is_quiet);
+    }
+}
+
+#[test]
 fn near_forks_are_all_chosen() {
     let mut server = Server::new(1);
     let [a, b] = [3, 200].map(|length| server.room.chain(&[Position::new(90)], length));
