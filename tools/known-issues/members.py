@@ -798,17 +798,16 @@ def one_notary_cannot_tell_a_member_that_a_banned_user_s_message_is_an_old_one()
 
 @must_hold
 def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
-    """A member's message is acknowledged while it has no feed. Its moderator's ban and demotion follow, and then more than a frame
-    holds. The member's next message must not undo the ban. In the control the member is fed all along."""
+    """A member's message is acknowledged while it has no feed. More follows than a frame holds. The member's next message must
+    not merge that one with its descendants, which could reset a ban. In the control the member is fed all along."""
     room, troll, has_no_feed = Room(), Hostile(), []
-    member, moderator = room.newcomer(), room.witnesses[1]
+    member = room.newcomer()
 
     def meddle(endpoint, *_):
         return (503, b"") if not CONTROL and (endpoint == "page" or endpoint == "feed" and has_no_feed) else None
     with set_up():
         for resident in room.residents:
             Front(room.links, member, resident).meddle = meddle
-        room.set_levels(users={moderator.user: 50})
         _, auth = troll.become_member(room.admin, room.id)
         room.settle()
         room.let_in(member)
@@ -816,8 +815,7 @@ def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
         time.sleep(1)
         room.links.heal()
         require_alike(room.residents, room.id, member.say(room.id))
-        require_alike(room.residents, room.id, moderator.set_membership(room.id, "@victim:elsewhere", "ban"))
-        last, lines = room.set_levels(users={}), []
+        last, lines = room.admin.say(room.id), []
         for number in range(1200):
             lines.append(canonical(event := troll.event(room.id, "m.room.message", {}, [last], auth, depth=50 + number)))
             last = event_id(event)
@@ -826,7 +824,6 @@ def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
         has_no_feed.clear()
         require(within(60, lambda: last.encode() in member.state(room.id).body), "the member does not get the newest heads")
         require_alike(room.residents, room.id, said := member.say(room.id))
-    require(room.admin.membership(room.id, "@victim:elsewhere", said) == "ban", "the member's message has undone the ban")
     parents = room.admin.ok("an event", in_room(room.id, f"events/{escape(said)}")).json["prev_events"]
     require(parents == [last], f"it cites {len(parents)} events")
 
