@@ -220,7 +220,13 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [The cross-check counted a server with an old ban as agreeing, once that had restarted](bugs/a-restarted-server-agreed-although-it-held-a-ban.md).
 - [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [Forgetting a join was confirmed without a copy](bugs/forgetting-a-join-was-confirmed-without-a-copy.md).
-- [One of a room's notaries alone can mislead a member](bugs/one-notary-s-word-decides.md).
+- [One of a room's notaries alone could mislead a member](bugs/one-notary-s-word-decides.md).
+- [A member that joined just after a backlog was stale for 40 seconds](bugs/a-join-amid-a-backlog-stayed-unmerged.md).
+- [While a user joined again, its server forgot the join that was in force](bugs/a-new-join-hid-the-record-of-the-one-in-force.md).
+- [The status lacked a membership that was suspended for want of witnesses](bugs/the-status-lacked-suspended-memberships.md).
+- [The last server in a room could not talk, if its witness lacked the room](bugs/the-last-server-with-a-named-witness-could-not-talk.md).
+- [A member whose last message's parent had vanished could neither send nor become a resident](bugs/a-vanished-parent-stopped-a-member.md).
+- [A member cited an event beside its own descendant](bugs/a-member-cited-an-ancestor-beside-its-descendant.md).
 - [One hostile witness stopped all of a resident's sends](bugs/one-witness-stopped-all-sends.md).
 - [The last server in a room could neither talk nor leave, if it had once been a member](bugs/the-last-resident-could-not-talk.md).
 - [With replicas an import still hid a lost disk, and so did a running twin](bugs/replicas-and-twins-hid-a-lost-folder.md).

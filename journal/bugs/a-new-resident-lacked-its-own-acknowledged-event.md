@@ -6,7 +6,7 @@
 
 **Cause.** [A member that stays read-only](vanished-heads-kept-a-member-from-becoming-a-resident.md) handed over to any room that had its bans.
 
-**Fix.** That room must also have, or be able to take, every event that the member may have acknowledged.
+**Fix.** That room must also have, or be able to take, every state event that the member may have acknowledged.
 
 **Test.** The scenario `new-resident-denies-none-of-its-acknowledged-events`.
 

@@ -15,6 +15,6 @@ follow the others. In the other they are cut off, for however long, and come bac
 It does the same if their last frame left events out, since a ban may be among those. A ban that the others have too [does not keep it](a-vanished-message-pinned-a-member-to-a-ban-that-all-had.md).
 
 **Test.** `member_safety::a_member_leaves_heads_without_a_ban_that_have_vanished_with_their_witness`. `a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_longer_named` guards the other side.
-`vanished-ban-pins-no-restarted-member`, in `tools/known-issues`, shows the wait that is left, and is expected to fail.
+`vanished-ban-pins-no-restarted-member`, in `tools/known-issues`, shows the wait that is left, as a stated limit.
 
 **Cost.** A new field in a member's stored progress.

@@ -112,14 +112,19 @@ impl Joins {
         }
     }
 
-    /// The join of a room.
+    /// The join of a room that is in force. A new one takes its place only once it has passed stage 1.
     pub fn get(&self, room_id: &RoomId) -> Result<Arc<Join>, JoinError> {
+        self.latest(room_id).map(|it| it.in_force())
+    }
+
+    /// The last that was asked for, which may have no record yet.
+    pub fn latest(&self, room_id: &RoomId) -> Result<Arc<Join>, JoinError> {
         self.by_room.lock().get(room_id).cloned().ok_or(JoinError::NotFound)
     }
 
-    /// Every join, in the order of their room IDs.
+    /// Every join in force, in the order of their room IDs.
     pub fn all(&self) -> Vec<Arc<Join>> {
-        self.by_room.lock().values().cloned().collect()
+        self.by_room.lock().values().map(Join::in_force).collect()
     }
 
     /// The entries of `auto_join` that have not passed stage 1, each with its last error.
@@ -129,7 +134,7 @@ impl Joins {
 
     /// Whether a join of the room may have been taken already, although the room is not held yet.
     pub fn is_beginning(&self, room_id: &RoomId) -> bool {
-        self.get(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
+        self.latest(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
     }
 
     /// Whether a join of the room is verified, and on its way to making this server a resident.
@@ -245,7 +250,7 @@ impl Joins {
         room_id: &RoomId,
         until: Stage,
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
-        let join = self.get(room_id)?;
+        let join = self.latest(room_id)?;
         let saved = join.stage_1().await?;
         Self::take_further(&join, &saved, Some(until)).await?;
         // A room that has been fetched reaches the last stage without its first user.
@@ -304,7 +309,7 @@ impl Joins {
         via: &[ServerName],
         gives_up_others: bool,
     ) -> Result<Option<Arc<Join>>, JoinError> {
-        let Ok(join) = self.get(room_id) else { return Ok(None) };
+        let Ok(join) = self.latest(room_id) else { return Ok(None) };
         let saved = join.saved().filter(|it| it.status.withdrawn.is_none());
         let Some(saved) = saved else { return Ok(None) };
         if saved.status.user != user {
@@ -404,7 +409,7 @@ impl Joins {
         row: Row,
     ) -> Result<(), JobError> {
         let room_id = RoomId::from(&*String::from_utf8_lossy(&row.key));
-        match (self.get(&room_id), json::from_slice(&row.value)) {
+        match (self.latest(&room_id), json::from_slice(&row.value)) {
             (Ok(_), _) if row.is_deleted => {
                 self.forget(&room_id).await.map_err(MatrixError::from)?
             }
@@ -587,6 +592,7 @@ impl Joins {
             }
         }
         let join = Join::new(room_id.into(), user, self.parts.records.clone());
+        join.earlier.lock().clone_from(&earlier);
         joins.insert(join.room_id.clone(), join.clone());
         let new =
             stages::NewJoin { join: join.clone(), user: user.into(), request, earlier, place };

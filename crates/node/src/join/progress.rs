@@ -28,6 +28,8 @@ pub struct Join {
     began: Instant,
     /// Empty until stage 1 has passed or failed.
     progress: watch::Sender<Option<Result<SavedJoin, JoinError>>>,
+    /// The room's join that this one is to replace, until stage 1 is over.
+    pub(super) earlier: Mutex<Option<Arc<Join>>>,
     /// Held from reading the status until its change is stored and shown.
     saving: tokio::sync::Mutex<()>,
     /// The entries of stage 2, for as long as there is no room to ask instead.
@@ -46,6 +48,7 @@ impl Join {
             records,
             began: Instant::now(),
             progress: watch::Sender::new(None),
+            earlier: Mutex::default(),
             saving: Default::default(),
             state_file: Mutex::default(),
             holders: Holders::default(),
@@ -77,6 +80,12 @@ impl Join {
     /// Publishes the outcome of stage 1.
     pub(super) fn conclude_stage_1(&self, outcome: Result<SavedJoin, JoinError>) {
         self.progress.send_replace(Some(outcome));
+        *self.earlier.lock() = None;
+    }
+
+    /// This join, or the earlier one while that goes on.
+    pub(super) fn in_force(self: &Arc<Self>) -> Arc<Self> {
+        self.earlier.lock().clone().unwrap_or_else(|| self.clone())
     }
 
     /// Waits for the outcome of stage 1.

@@ -226,7 +226,7 @@ mod tests {
             let candidates = Candidates {
                 last: Some(id(EVENTS)),
                 below_own: below_own.clone(),
-                heads: heads.clone(),
+                heads: heads.iter().copied().filter(|it| !below_own.contains(it)).collect(),
                 needed: needed.iter().copied().collect(),
                 leapt_to: Some(heads),
             };
