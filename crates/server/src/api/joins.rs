@@ -146,7 +146,7 @@ pub(super) async fn status(
     server.replicas().require_heard().await?;
     server
         .joins
-        .status_of(&*server.join_of(&room_id)?)
+        .status_of(&*server.joins.latest(&room_id)?)
         .await
         .map(|status| Json(safe_to_show(&server, status)))
         .ok_or_else(|| errors::unavailable("the join is not verified yet"))
