@@ -2,7 +2,14 @@
 import time
 
 from lib.federation import Server, require_alike
-from lib.joins import join_as, join_status, name_witnesses, start_unready, try_send, user_of
+from lib.joins import (
+    join_as,
+    join_status,
+    name_witnesses,
+    start_unready,
+    try_send,
+    user_of,
+)
 from lib.members import Room
 from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::select_ok;
 use roomstate_certificate::Policy;
 use roomstate_event::{ServerName, server_of};
 use roomstate_federation::ClientError;
@@ -77,15 +79,18 @@ impl Member {
         let of = events.iter().map(|it| it.pdu.id()).collect();
         let question = &AncestryRequest { events: Vec::new(), of, of_first_loss: false };
         let ask = async |server: ServerName| {
-            if self.post(&server, "ancestry", question).send().await.is_ok() {
-                return Ok(());
-            }
-            match self.hand_to(server, events, committed).await? {
-                None => Ok(()),
-                Some(_) => Err(Miss::from("it refuses what a notary has taken")),
-            }
+            let asking = self.post(&server, "ancestry", question).send();
+            let handing = async {
+                sleep(TIMERS.join.join_doubt / 2).await;
+                match self.hand_to(server, events, committed).await? {
+                    None => Ok(()),
+                    Some(_) => Err(Miss::from("it refuses what a notary has taken")),
+                }
+            };
+            let ways = [async { Ok(asking.await.map(drop)?) }.boxed(), handing.boxed()];
+            select_ok(ways).await.map(drop)
         };
-        match self.ask_in_order(others, TIMERS.feed.member_hedge, ask).await {
+        match self.ask_in_order(others, TIMERS.join.join_doubt, ask).await {
             Ok((server, ())) => Ok(server),
             Err(error) => Err(MemberError::Unanswered(format!("only {first} has it: {error}"))),
         }
