@@ -9,7 +9,6 @@ use roomstate_room::{auth_keys_of, check_with};
 use tokio::time::timeout;
 
 use super::outgoing::Outgoing;
-use super::parents::Parents;
 use super::progress::OUTBOX;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies, transactions};
 use crate::Draft;
@@ -240,16 +239,15 @@ impl Member {
             Err(rule) => return Err(MemberError::Forbidden(rule.to_string())),
         };
 
-        let Parents { ids: parents, are_in_step } =
-            Box::pin(self.parents_for(&view, &entries, unmerged_join)).await?;
+        let parents = Box::pin(self.parents_for(&view, &entries, unmerged_join)).await?;
         let depth = view.beyond_heads().next_back().map(Pdu::depth).max(Some(view.progress.depth));
         let condition = draft.condition;
-        let template = Template { auth_events, ..draft.on(self.room_id(), parents, depth) };
+        let template = Template { auth_events, ..draft.on(self.room_id(), parents.ids, depth) };
         let unsigned = retries::marked(template.build_for_sending(version)?, mark)?;
         Box::pin(self.require_wanted(&unsigned, condition, &entries)).await?;
         crate::rooms::excuse_own_events(&self.services.context, self.room_id());
         let event = sign_alone(unsigned, self.services.client.signing_key())?;
-        *self.in_step.lock() = are_in_step.then_some((event.id(), view.leaps));
+        *self.in_step.lock() = parents.are_in_step.then_some((event.id(), view.leaps));
         Ok((Made::New(event), view))
     }
 
