@@ -436,6 +436,7 @@ def one_witness_silences_no_resident():
     eventually(40, ban)
 
 
+@must_hold
 def audit_sees_damage_beside_redacted_levels():
     """In version 10, power levels are redacted, and a plain user invites. Later, Synapse's tables lose a ban, which no redaction
     explains. `audit` must name that entry. In the control nothing is redacted, and the owner invites."""

@@ -169,7 +169,7 @@ impl OpenedRoom {
         let mut all = (0..history.len()).map(Event::from_index);
         let was_joined = all.any(|it| is_join_from(server, history, it));
         self.missing_rows.add("users", (has_all_events && !was_joined).into());
-        if is_joined && !self.stored_faults()?.after_pruning.contains(None) {
+        if is_joined && !self.stored_faults()?.after_pruning.has_present() {
             self.missing_rows.add("current_state_events", 1);
         }
         Ok(())
@@ -261,11 +261,9 @@ impl OpenedRoom {
             faults.states.extend((!entries.is_empty()).then_some(Discrepancy { events, entries }));
         }
         faults.verdicts = room.disputed_verdicts();
+        faults.after_pruning = room.excuse_by_pruning(&mut faults.verdicts, &mut faults.states)?;
         faults.verdicts.retain(|event| !in_doubt.contains(event));
-        let doubt = room.in_doubt_by_pruning(&faults.verdicts, &faults.states)?;
-        faults.verdicts.retain(|&event| !doubt.contains(Some(event)));
-        faults.states.retain(|it| !doubt.contains(it.events.first().copied()));
-        Ok(StoredFaults { after_pruning: doubt, ..faults })
+        Ok(faults)
     }
 }
 

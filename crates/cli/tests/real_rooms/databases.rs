@@ -735,7 +735,37 @@ fn a_verdict_that_rests_on_pruned_levels_is_not_called_wrong() {
             continue;
         }
         assert_eq!([desk.run("audit db").code, desk.run("diff db db").code], [3, 3], "{deed}");
-        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], 3, "{deed}");
+        // A join that does not cite the invite replaces it, so the present is beyond doubt.
+        let in_doubt = 3 - usize::from(deed == "rejected invite");
+        assert_eq!(findings(&desk, "incomplete")[0]["after_pruning"], in_doubt, "{deed}");
+    }
+}
+
+#[test]
+fn a_verdict_that_rests_on_pruned_levels_excuses_no_later_damage() {
+    let guest = "@guest:b.test";
+    for (banned, is_merged) in [(BOB, false), (BOB, true), (guest, false), (guest, true)] {
+        let mut script = Script::new(RoomVersion::V10);
+        script.join(BOB);
+        let levels = json!({"users": {ALICE: 100}, "invite": 100});
+        script.add(script.state(ALICE, POWER_LEVELS, "", levels));
+        let pruned = script.fixture.pdus.last().unwrap().redacted();
+        script.add(script.state(BOB, MEMBER, guest, json!({"membership": "invite"})));
+        let ban = script.add(script.state(ALICE, MEMBER, banned, json!({"membership": "ban"})));
+        let topic = script.add(script.state(ALICE, "m.room.topic", "", json!({})));
+        if is_merged {
+            let beside = script.add(script.message(&[ban]));
+            script.add(script.message(&[topic, beside]));
+        }
+        let desk = database_of(script);
+        store_copy(&desk, &pruned);
+        assert_eq!(desk.run("audit db").code, 3);
+
+        change(&desk, &format!("DELETE FROM current_state_events WHERE event_id = '{ban}'"));
+        change(&desk, &format!("INSERT INTO rejections VALUES ('{topic}')"));
+        let (states, verdicts) = (findings(&desk, "wrong_state"), findings(&desk, "wrong_verdict"));
+        assert_eq!([states.len(), verdicts.len()], [1, 1], "{banned} {is_merged}");
+        assert!(states[0].to_string().contains(&ban.to_string()), "{states:?}");
     }
 }
 
