@@ -74,16 +74,21 @@ export class Stage {
     const places = ["--name", name, "--listen", name, "--api-listen", api, "--data", join(this.folder, name)];
     const server = new Server(name, `http://${api}`);
     const command = ["serve", "--trial", "--set", "log.level=error", ...places, ...flags];
-    server.process = spawn(join(PROGRAMS, "roomstate"), command, { stdio: "inherit" });
-    this.#children.push(server.process);
+    server.process = this.spawn(join(PROGRAMS, "roomstate"), command, { stdio: "inherit" });
     await eventually(() => fetch(`${server.address}/health`).catch(() => false));
     return server;
   }
 
+  /** Starts any program, which ends with the stage. */
+  spawn(...command) {
+    this.#children.push(spawn(...command));
+    return this.#children.at(-1);
+  }
+
   /** Runs `roomstate inspect`, which prints its address once it listens. */
   async inspect(...source) {
-    const child = spawn(join(PROGRAMS, "roomstate"), ["inspect", ...source], { stdio: ["ignore", "pipe", "inherit"] });
-    this.#children.push(child);
+    const options = { stdio: ["ignore", "pipe", "inherit"] };
+    const child = this.spawn(join(PROGRAMS, "roomstate"), ["inspect", ...source], options);
     for await (const line of createInterface({ input: child.stdout })) {
       return Object.assign(new Server("", new URL(line).origin), { printed: line });
     }
@@ -91,7 +96,7 @@ export class Stage {
   }
 
   async clear() {
-    const running = this.#children.filter((child) => child.exitCode === null);
+    const running = this.#children.filter((child) => child.exitCode === null && child.signalCode === null);
     await Promise.all(running.map((child) => child.kill("SIGKILL") && once(child, "exit")));
     rmSync(this.folder, { recursive: true });
   }

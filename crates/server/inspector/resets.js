@@ -11,15 +11,17 @@ const KINDS = new Map([
 ]);
 
 export async function resets(room, signal) {
-  const { resets, total, incomplete, cannot_tell: undecided } = await get(inRoom(room, "resets"), {}, signal);
+  const found = await get(inRoom(room, "resets"), {}, signal);
+  const { resets, total, incomplete, cannot_tell: undecided, contradicts_store: isDamaged } = found;
   const shown = resets.length < total ? `. These are the newest ${count(resets.length)}` : ", the newest first";
   return h(
     "div.resets-list",
+    isDamaged && notice("bad", "A state or a verdict is stored wrongly in this database. `roomstate audit` names it."),
     incomplete && notice("wait", "A part of this room cannot be judged, so a reset there would not be listed."),
     undecided && notice("wait", "Only missing events could show whether these were reset: ", eventLinks(room, undecided)),
     total > 0
       ? h("p.muted", `${plural(total, "entry has", "entries have")} gone backwards${shown}.`)
-      : !incomplete && !undecided && notice("good", "No entry of this room's state has gone backwards."),
+      : !incomplete && !undecided && !isDamaged && notice("good", "No entry of this room's state has gone backwards."),
     resets.map((reset) => describe(room, reset)),
   );
 }

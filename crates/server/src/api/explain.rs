@@ -135,6 +135,10 @@ pub(super) struct Resets {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(required = false, value_type = Vec<String>)]
     cannot_tell: Vec<EventId>,
+    /// Only from `roomstate inspect`: the database has a state or a verdict that its events do not give.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    pub contradicts_store: bool,
 }
 
 impl Resets {
@@ -142,7 +146,7 @@ impl Resets {
     pub fn of(room: &impl RoomView, all: &[Reset], undecided: &[Event], incomplete: bool) -> Self {
         let resets = all.iter().rev().take(MOST_RESETS).cloned().collect();
         let cannot_tell = undecided.iter().map(|&it| room.id_of(it)).collect();
-        Self { resets, total: all.len(), incomplete, cannot_tell }
+        Self { resets, total: all.len(), incomplete, cannot_tell, contradicts_store: false }
     }
 }
 

@@ -262,10 +262,12 @@ async fn all_resets(State(archive): Shared, Path(room_id): Path<String>) -> Repl
     let reader = archive.reader(room_id, Age::Any).await?;
     let find = || {
         reader.with_opened(|opened| {
-            let Survey { resets, overtaken, perhaps_reset, unexamined, .. } =
+            let Survey { resets, states, verdicts, overtaken, perhaps_reset, unexamined } =
                 Survey::of(opened).map_err(job_error)?;
             let undecided = [overtaken, perhaps_reset].concat();
-            Ok(Resets::of(room_of(opened)?, &resets, &undecided, unexamined.is_some()))
+            let mut found = Resets::of(room_of(opened)?, &resets, &undecided, unexamined.is_some());
+            found.contradicts_store = !states.is_empty() || !verdicts.is_empty();
+            Ok(found)
         })
     };
     reader.resets.get_or_try_init(find).await.cloned().map(Json)
