@@ -17,6 +17,9 @@ use crate::losses::has_lost_everywhere;
 /// For each room that the operator has deleted on this disk, the last version of a row at that time.
 const STANDING_TABLE: &str = "standing deletions";
 
+/// One row, which is empty until this version has first marked all the folder's rooms.
+pub(crate) const MARKING_TABLE: &str = "last marking";
+
 pub(crate) type Mark = [u8; 16];
 
 /// The mark of the rooms that were wanted before there were marks. It is the same in every copy of a
@@ -134,6 +137,29 @@ fn end_first_if_older(records: &mut Database, deletion: &Row) -> io::Result<()> 
     }
 }
 
+/// The room of a handed-back mark or ending, and what an intact folder of an earlier version says of it.
+///
+/// Such a folder cannot have made that row, and the replica knows of no later one. So it is a backup to which
+/// the operator has gone back after an upgrade, and has run since. Its word is the later, whatever the clock said.
+fn word_after_rollback(records: &mut Database, row: &Row) -> io::Result<Option<(RoomId, Marks)>> {
+    let is_mark = [ROOM_MARKS, ENDED_MARKS].contains(&&*row.table);
+    let Some((room_id, _)) = parse(&row.key).filter(|_| is_mark) else { return Ok(None) };
+    let is_just_converted = records.get(MARKING_TABLE, b"")?.is_some_and(|it| it.is_empty());
+    if !is_just_converted || has_lost_everywhere(records)? {
+        return Ok(None);
+    }
+    Marks::of(records, &room_id).map(|marks| Some((room_id, marks)))
+}
+
+/// Makes a room wanted or deleted again, if it was so `before`.
+fn uphold(records: &mut Database, room_id: &RoomId, before: &Marks) -> io::Result<()> {
+    match Marks::of(records, room_id)?.is_wanted() {
+        false if before.is_wanted() => give_new(records, room_id),
+        true if before.is_deleted() => end_all(records, room_id),
+        _ => Ok(()),
+    }
+}
+
 fn first_row(room_id: &RoomId, version: u64) -> Row {
     Row { version, ..Row::own(ROOM_MARKS, &key_of(room_id, &FIRST)) }
 }
@@ -176,9 +202,11 @@ impl HandBack {
             }
             _ => {}
         }
+        let later_word = word_after_rollback(records, row)?;
         let is_news = copied::merge(records, row)?;
         if is_news {
             end_if_overtaken(records, row)?;
+            later_word.iter().try_for_each(|(room_id, marks)| uphold(records, room_id, marks))?;
         }
         Ok(is_news)
     }

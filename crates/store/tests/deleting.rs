@@ -241,6 +241,36 @@ fn an_upgrade_s_mark_gives_way_only_to_a_deletion_that_its_folder_had_not_seen()
 }
 
 #[test]
+fn a_folder_that_was_rolled_back_has_the_last_word_and_one_that_is_restored_has_not() {
+    for (is_wanted, is_rolled_back) in [(true, true), (false, true), (true, false), (false, false)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let mut site = Site { store: open(folder.path()), folder, at_replica: BTreeMap::new() };
+        let delete = |it: &mut _| copied::put(it, copied::DELETED_ROOMS, ROOM.as_bytes(), b"");
+        match is_wanted {
+            true => site.store.room_files.add(&create_event()).unwrap(),
+            false => site.store.records.transact(delete).unwrap(),
+        }
+        site.store.records.transact(|it| it.delete("last marking", b"")).unwrap();
+        let of_earlier_version = site.backup();
+        match is_wanted {
+            true => site.store.room_files.delete(&room()).unwrap(),
+            false => site.post(),
+        }
+        site.tell_replica();
+        match is_rolled_back {
+            true => site.store = open(of_earlier_version.path()),
+            false => site.restore(&of_earlier_version),
+        }
+        for _ in 0..2 {
+            site.hear_replica();
+            assert_eq!(site.store.room_files.is_deleted(&room()), is_wanted != is_rolled_back);
+            assert_eq!(site.holds_room(), is_wanted && is_rolled_back);
+        }
+    }
+}
+
+#[test]
 fn a_row_whose_deletion_is_forgotten_does_not_come_back() {
     let mut site = Site::with_a_room();
     site.store.records.transact(|it| copied::put(it, copied::ALIASES, b"0", b"room")).unwrap();

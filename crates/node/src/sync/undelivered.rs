@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::ClientError;
 use roomstate_protocol::parents::Position;
+use roomstate_protocol::residents::MAX_LISTED;
 use roomstate_room::{Membership, StateId};
 
 use super::client::Remote;
@@ -21,10 +22,18 @@ const ASKED_AT_ONCE: usize = 32;
 /// The events that have ended the joins of each former resident's users.
 type Removals = BTreeMap<ServerName, Vec<EventId>>;
 
+/// Who is asked for a room's events.
+enum Holders {
+    Residents,
+    Former(Removals),
+    /// The servers with a joined user, where no resident is known, as after a move. They are owed only our own events.
+    Unmet,
+}
+
 impl Syncing {
-    /// The accepted events of our users and of the servers that have left that none of a room's known residents has shown to have. One
-    /// is enough, since residents pass events on. Replicas do not count, and once no resident is left, the former ones are owed
-    /// all up to their removal.
+    /// The accepted events that none of a room's known residents has shown to have. One is enough, since residents
+    /// pass events on. Replicas do not count. Once no resident is left, the former ones are owed those of our users and
+    /// of the servers that have left, up to their removal.
     pub async fn undelivered(&self, room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
         let list = |room: &mut LiveRoom| {
             let (names, state) = (room.known_residents()?.names.clone(), newest_state(room)?);
@@ -34,14 +43,18 @@ impl Syncing {
             let gone = room.known_residents()?.gone.clone();
             let removals =
                 former.iter().chain(&gone).map(|it| (it.clone(), ends_of_joins(room, it)));
-            Ok((names, Removals::from_iter(removals)))
+            let removals = Removals::from_iter(removals);
+            Ok(match room.known_residents()?.is_known() {
+                true => (names, Holders::Residents, removals),
+                false => (other_joined_servers(room, state), Holders::Unmet, removals),
+            })
         };
-        let (names, removals) = room.run_admitted(Priority::Live, list).await?;
-        if let Some(unshown) = self.unshown_by(room, names, None).await? {
+        let (names, holders, removals) = room.run_admitted(Priority::Live, list).await?;
+        if let Some(unshown) = self.unshown_by(room, names, holders).await? {
             return Ok(unshown);
         }
         let former = removals.keys().cloned().collect();
-        Ok(self.unshown_by(room, former, Some(removals)).await?.unwrap_or_default())
+        Ok(self.unshown_by(room, former, Holders::Former(removals)).await?.unwrap_or_default())
     }
 
     /// What these servers are owed and have not shown to have, or `None` if none of them holds the room.
@@ -49,7 +62,7 @@ impl Syncing {
         &self,
         room: &RoomHandle,
         names: BTreeSet<ServerName>,
-        mut removals: Option<Removals>,
+        mut kind: Holders,
     ) -> Result<Option<Vec<EventId>>, JobError> {
         if names.is_empty() {
             return Ok(None);
@@ -57,7 +70,7 @@ impl Syncing {
         let sync = self.room(room);
         let heads_of = |name| sync.shown_heads.lock().get(name).cloned();
         let mut shown = Vec::from_iter(names.iter().filter_map(heads_of).flatten());
-        let mut unshown = own_events_beyond(room, &names, &shown, removals.as_ref()).await?;
+        let mut unshown = own_events_beyond(room, &names, &shown, &kind).await?;
         if unshown.is_empty() {
             return Ok(Some(unshown));
         }
@@ -75,17 +88,37 @@ impl Syncing {
                 Ok(events) => shown.extend(events.iter().map(Pdu::id)),
                 Err(error) if has_deleted_room(&error) => {
                     holders -= 1;
-                    removals.as_mut().and_then(|it| it.remove(name));
+                    if let Holders::Former(removals) = &mut kind {
+                        removals.remove(name);
+                    }
+                }
+                // That server speaks only Matrix, and has a list of its own of what it is owed.
+                Err(ClientError::Refused(it))
+                    if it.errcode == "M_UNRECOGNIZED" && matches!(kind, Holders::Unmet) =>
+                {
+                    return Ok(None);
                 }
                 Err(_) => {}
             }
-            unshown = own_events_beyond(room, &names, &shown, removals.as_ref()).await?;
+            unshown = own_events_beyond(room, &names, &shown, &kind).await?;
             if unshown.is_empty() {
                 break;
             }
         }
         Ok((holders > 0).then_some(unshown))
     }
+}
+
+fn other_joined_servers(room: &mut LiveRoom, state: StateId) -> BTreeSet<ServerName> {
+    let context = room.context.clone();
+    let (own, replicas) = (&context.settings.name, context.settings.replica_names());
+    let joined = room.joined_servers(state);
+    joined
+        .iter()
+        .filter(|it| *it != own && !replicas.contains(it))
+        .take(MAX_LISTED)
+        .cloned()
+        .collect()
 }
 
 fn ends_of_joins(room: &mut LiveRoom, server: &str) -> Vec<EventId> {
@@ -103,14 +136,18 @@ fn has_deleted_room(error: &ClientError) -> bool {
 }
 
 /// Those events, the newest first, to which neither the `shown` ones lead nor any that the `residents` have made.
-/// With `removals`, only those that lead to one of them.
+/// For former residents, only those that lead to one of their removals.
 async fn own_events_beyond(
     room: &RoomHandle,
     residents: &BTreeSet<ServerName>,
     shown: &[EventId],
-    removals: Option<&Removals>,
+    kind: &Holders,
 ) -> Result<Vec<EventId>, JobError> {
-    let ends = removals.map(|it| Vec::from_iter(it.values().flatten().copied()));
+    let ends = match kind {
+        Holders::Former(removals) => Some(Vec::from_iter(removals.values().flatten().copied())),
+        Holders::Residents | Holders::Unmet => None,
+    };
+    let is_unmet = matches!(kind, Holders::Unmet);
     let residents = HashSet::<_>::from_iter(residents.iter().map(ServerName::to_string));
     let mut shown = shown.to_vec();
     let list = move |room: &mut LiveRoom| {
@@ -125,9 +162,10 @@ async fn own_events_beyond(
             Vec::from_iter(events.into_iter().map(|it| room.id_at(it)))
         };
         shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
-        // A server that has left may have deleted the room, because we have its events.
+        // A member, or a server that has left, may have deleted the room because we have its events.
+        let is_in_our_care = |it: &str| !is_unmet && (ends.is_none() || !joined.contains(it));
         let mut owed =
-            made_by(&shown, &|it| room.context.settings.name == *it || !joined.contains(it));
+            made_by(&shown, &|it| room.context.settings.name == *it || is_in_our_care(it));
         let later = ends.iter().flat_map(|ends| beyond(room, room.end(), ends));
         let later = HashSet::<_>::from_iter(later.map(|it| room.id_at(it)));
         owed.retain(|it| !later.contains(it));

@@ -12,7 +12,7 @@ use crate::commit_count::CommitCount;
 use crate::copied::{DELETED_ROOMS, JOINS, ROOM_MARKS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::losses::has_lost_everywhere;
-use crate::marks::{self, Marks, room_id_in};
+use crate::marks::{self, MARKING_TABLE, Marks, room_id_in};
 use crate::repair::REPLACEMENTS;
 use crate::{Database, Folder, Loss, Remains};
 
@@ -20,8 +20,6 @@ use crate::{Database, Folder, Loss, Remains};
 const REMOVALS_TABLE: &str = "unfinished removals";
 /// Earlier versions said so in the row of the deletion.
 const FILES_REMAIN: &[u8] = b"files remain";
-/// The last [`Marking`], in one row.
-const MARKING_TABLE: &str = "last marking";
 
 /// The circumstances under which all rooms were marked. Under others, some replica may know of a
 /// deletion that has ended those marks.
