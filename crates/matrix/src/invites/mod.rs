@@ -46,6 +46,7 @@ const MAX_FROM_ONE_ADDRESS: usize = 512;
 const CROWDED: usize = 4096;
 const MAX_FROM_ONE_WHEN_CROWDED: usize = 4;
 const MAX_PREVIEW_BYTES: usize = 8 << 10;
+const MAX_CONTENT_BYTES: usize = 4 << 10;
 
 /// An invite of one of this server's users that has not been answered.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -69,6 +70,10 @@ pub struct Invite {
     confirmed_ts: Option<i64>,
     /// What the sender's server says about the room. None of it is verified.
     room_state: Vec<Stripped>,
+    /// The invite's content, unless it is over 4 KiB, or this server has it in the room, where it can be redacted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    content: Option<Raw>,
     /// The IP address that it came from, if that is known. An IPv6 address stands for its /64.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -138,7 +143,9 @@ impl Invite {
     pub fn preview(&self) -> Vec<Stripped> {
         let mut events = self.room_state.clone();
         events.retain(|it| it.event_type != MEMBER || it.state_key != self.user_id);
-        events.extend(Stripped::invite(&self.sender, &self.user_id));
+        let bare = Stripped::invite(&self.sender, &self.user_id);
+        let content = self.content.clone();
+        events.extend(bare.map(|it| Stripped { content: content.unwrap_or(it.content), ..it }));
         events
     }
 
@@ -148,7 +155,7 @@ impl Invite {
             Some(given) => self.room_state = given,
             None => self.room_state.retain(|it| it.event_type == "m.room.create"),
         }
-        (self.is_in_room, self.is_disowned) = (true, false);
+        (self.is_in_room, self.is_disowned, self.content) = (true, false, None);
     }
 
     /// Whether two copies differ in nothing.
@@ -304,6 +311,9 @@ pub(super) async fn receive(
         received_ts: now_ms(),
         confirmed_ts: None,
         room_state: stripped(&invite_room_state),
+        content: Some(event.content())
+            .filter(|it| it.len() <= MAX_CONTENT_BYTES)
+            .and_then(|it| it.parse().ok()),
         address: request.sender().address,
         is_disowned: false,
         is_in_room: false,
