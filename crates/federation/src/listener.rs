@@ -63,6 +63,18 @@ const QUIC_HANDSHAKE: Duration = Duration::from_millis(1);
 /// How long a closing connection may take to finish its requests.
 const CLOSING: Duration = Duration::from_secs(3);
 
+/// What one stream of bytes may hold at once.
+struct Carrier {
+    requests: u32,
+    buffer_bytes: usize,
+}
+
+impl Carrier {
+    const TCP: Self = Self { requests: MAX_STREAMS, buffer_bytes: 8 * MAX_HEADER_BYTES };
+    /// A connection has many of these, whose limits would multiply with those of HTTP/2.
+    const QUIC_STREAM: Self = Self { requests: 1, buffer_bytes: 2 * MAX_HEADER_BYTES };
+}
+
 /// What one listener puts up with.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -332,7 +344,7 @@ impl Shared {
                 stream = connection.accept_bi() => {
                     let Ok((output, input)) = stream else { return };
                     let stream = tokio::io::join(input, output);
-                    exchanges.push(self.serve_http(stream, remote));
+                    exchanges.push(self.serve_http(stream, remote, Carrier::QUIC_STREAM));
                 }
                 Some(()) = exchanges.next() => active_at = Instant::now(),
                 () = self.stopping.cancelled(), if idle => return,
@@ -348,13 +360,15 @@ impl Shared {
 
     async fn serve_tcp(&self, stream: TcpStream, remote: SocketAddr) {
         let _ = stream.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.serve_http(stream, remote).await };
+        let Some(tls) = &self.tls else {
+            return self.serve_http(stream, remote, Carrier::TCP).await;
+        };
         if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
-            self.serve_http(stream, remote).await;
+            self.serve_http(stream, remote, Carrier::TCP).await;
         }
     }
 
-    async fn serve_http<S>(&self, stream: S, remote: SocketAddr)
+    async fn serve_http<S>(&self, stream: S, remote: SocketAddr, carrier: Carrier)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
@@ -384,11 +398,11 @@ impl Shared {
             }
         });
         let mut builder = auto::Builder::new(PacedExecutor(self.pacer.clone(), owner));
-        builder.http1().max_buf_size(8 * MAX_HEADER_BYTES);
+        builder.http1().max_buf_size(carrier.buffer_bytes);
         builder
             .http2()
             .timer(TokioTimer::new())
-            .max_concurrent_streams(MAX_STREAMS)
+            .max_concurrent_streams(carrier.requests)
             .max_header_list_size(MAX_HEADER_BYTES as u32);
         let stream = WatchedStream::new(stream, activity.clone());
         let mut connection =
@@ -474,5 +488,36 @@ impl hyper::body::Body for Metered {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper_util::rt::TokioExecutor;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn http2_within_a_quic_stream_gets_one_request_at_a_time() {
+        let identity = Identity::self_signed("127.0.0.1").ok();
+        let mut listener =
+            Listener::bind(([127, 0, 0, 1], 0).into(), identity, Limits::default()).unwrap();
+        listener.add_quic().unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(listener.serve(Router::new(), std::future::pending()));
+
+        let caller =
+            crate::quic::Caller::new(crate::tls::client_config(true, None).unwrap()).unwrap();
+        let quic = caller.call(address, "127.0.0.1").await.unwrap();
+        let (output, input) = quic.open_bi().await.unwrap();
+        let stream = TokioIo::new(tokio::io::join(input, output));
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);
+        let (mut sender, mut connection) = handshake.await.unwrap();
+        let request = Request::get("https://a/").body(String::new()).unwrap();
+        tokio::select! {
+            answer = sender.send_request(request) => assert_eq!(answer.unwrap().status(), 404),
+            ended = &mut connection => panic!("{ended:?}"),
+        }
+        assert_eq!(connection.current_max_send_streams(), 1);
     }
 }
