@@ -27,3 +27,6 @@ other servers would honour that join. Any join that passes now ends it, such as 
 other](servers-that-deny-each-other-differ.md) are the same case from both sides.
 
 The scenario once held in some runs, which does not refute this. A took B's events in [the second after the ban](a-banned-server-had-a-second-to-get-back-in.md), and would have taken a hostile B's as well.
+
+A second attempt looked for evidence that only the honest B has. B chooses its events' times and parents. That it had not fetched the ban shows nothing, since a hostile B can write those events in advance and cut itself off.
+A third server's word that it had them in time [does not help either](a-resident-without-the-ban-lets-a-server-back-in.md). So `removed-server-gets-back-into-a-closed-room` shows a stated limit.

@@ -6,7 +6,10 @@
 
 **Cause.** To C, B was in the room. It is the same for a server that has lost the ban with its disk.
 
-**Fix.** None. While A is silent, C sees the same whether B was banned or not. If it was not, C must take B's events and build on them within some time, or one
+**Fix.** A join gives no right to read if it is concurrent with the rule that closed the room, no other server has invited its user, and its server had been removed and had no joined user by then.
+That is the second rule below, for removed servers only. An honest B [stays out too](a-removal-that-own-events-undid-stayed.md), as it already did without a C. The argument below stands only for a second name.
+
+The state cannot be mended. While A is silent, C sees the same whether B was banned or not. If it was not, C must take B's events and build on them within some time, or one
 vanished server would stop a room. A must then take them too, or two honest servers differ for good. The second user shows in the state and can be banned, and
 an ACL keeps the server out whatever resolves.
 
@@ -20,6 +23,6 @@ an ACL keeps the server out whatever resolves.
 
 A join that C cannot resolve at once is another matter, and [is closed](a-waiting-join-outlasts-a-ban.md).
 
-**Test.** `resident-that-has-missed-a-ban-lets-nobody-back-in`, in `tools/known-issues`, is expected to fail.
+**Test.** `resident-that-has-missed-a-ban-lets-nobody-back-in`, in `tools/known-issues`.
 
-**Cost.** None.
+**Cost.** A new user of a server that was once removed needs a kick and an invite, if its join has crossed the closing of the room.

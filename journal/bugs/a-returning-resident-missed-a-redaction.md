@@ -16,8 +16,13 @@ It obeys that word only as far as the sender could redact then, and could also r
 **Cost.** The erasure comes a second or more after the server has caught up. A sender's server that refuses or is silent is asked again every 15 seconds or so.
 For each of its hidden redactions, a sender can name one other target than it had signed, among those that it may redact anyway. No event then shows who has erased that.
 
+## A former moderator
+
+Nobody was believed if the sender had since left or been demoted, and nobody was asked if its server was no resident. But it is a server that gives its word, and not a user.
+So a server is now believed as far as any of its users could redact now, and up to eight residents with a moderator are asked too. A lie gains such a server nothing.
+The redaction itself must have had the right, as after any catching up. The test is the scenario `returning-resident-obeys-a-former-moderator`.
+
 ## What remains
 
-Nobody is believed if the sender has since left or been demoted, and nobody is asked if its server is no roomstate resident. Synapse hides even a redaction without a reason.
-The target cannot be proven without showing the reason to a server that may not read it, and taking anybody else's word would let that server erase any message.
-`returning-resident-obeys-a-former-moderator` in `tools/known-issues/outsiders.py` is expected to fail.
+No roomstate resident that knows the target may have the right to redact it. The target cannot be proven without showing the reason to a server that may not read it,
+and taking anybody else's word would let that server erase any message.

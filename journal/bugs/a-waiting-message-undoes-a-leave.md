@@ -19,7 +19,7 @@ These were weighed and dropped:
 
 **What stays.** A kick or ban that fails in the resolution counts for nothing, also if a reset makes it fail because its moderator has been demoted since. A join that the ban does not descend from
 [cannot be told from an honest one](a-resident-without-the-ban-lets-a-server-back-in.md). An invite that the second user wrote while it was joined outlasts the ban, like any of that server's.
-Those are [open bugs](late-events-let-a-banned-server-read-on.md). The fix also [shut out an honest server](closing-a-room-shut-out-an-honest-server.md) and [missed some kicks](a-late-leave-hid-a-kick.md), which have been mended.
+Those were [taken up later](late-events-let-a-banned-server-read-on.md). The fix also [shut out an honest server](closing-a-room-shut-out-an-honest-server.md) and [missed some kicks](a-late-leave-hid-a-kick.md), which have been mended.
 
 **Test.** `reading::a_user_whom_a_late_message_brings_back_after_a_ban_opens_nothing` and `a_join_that_had_lost_and_then_wins_over_its_server_s_only_kick_opens_nothing`.
 `a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_since` guards the other side.

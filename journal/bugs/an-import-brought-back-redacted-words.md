@@ -19,4 +19,7 @@ So an export now marks a redaction that its server has ignored, if no whole copy
 ## What remains
 
 An earlier version's export has no marks. Two of its servers, of which one has obeyed the redaction and the other has ignored it and lacks the content, export the same lines. So no import can be right for both, and ours keeps the words erased.
-Upgrade before you export. `import-of-an-old-export-obeys-no-ignored-redaction` in `tools/known-issues/erasures.py` is expected to fail.
+Upgrade before you export. `import-of-an-old-export-obeys-no-ignored-redaction` in `tools/known-issues/erasures.py` shows this stated limit.
+
+Two ways around that argument were weighed. To refuse such a file would refuse every export in which an obeyed redaction has crossed its sender's removal, and the refused file has no more words than the import would keep.
+To hide the target, and show it once some server offers it whole, is the first bug again: a server that ignored the redaction always has that copy.

@@ -11,8 +11,21 @@
 **Cause.** The state is what Matrix's resolution prescribes. The rule for [revived joins](../../docs/protocol/access.md#joins-that-a-reset-brings-back) covers none of them: in the first case the ban has failed,
 in the second the join is new, and in the third the ban does not descend from the join.
 
-**Fix.** None, but for the third case where the join [cites an outdated join rule](a-withheld-join-undoes-a-kick.md). A wider one was written for each case, and the scenario of each held. It was undone, because it shut out honest servers. The user shows as joined in each case, and can be banned.
-That is less bad than an honest server which every state shows as joined, and whose acknowledged messages never arrive.
+**Fix.** Three narrow rules, each [about who reads](../../docs/protocol/access.md#joins-that-a-reset-brings-back) and not about the state:
+
+1. A kick or ban that a reset has undone still counts, unless any event beside it takes its sender's power, or its user has been invited or has spoken after it.
+   Those exceptions are what the first attempt below lacked. The last one spares old resets in imported rooms: only a server in the room can bring such an event.
+2. An invite lets nobody in if it is concurrent with its sender's own leave, and no removal of that sender's server has seen it. An honest server's leave builds on its invites.
+3. A join counts for nothing if it [cites an outdated join rule](a-withheld-join-undoes-a-kick.md).
+
+Sending kicks again, as bans are, was dropped: that can lift a concurrent ban, and does nothing after a demotion on Synapse.
+
+**Cost.** An honest server whose message has crossed its rightful kick stays out after such a reset, although the state has its user as joined. It sees the kick, and a new kick and an invite let it back in.
+Each such removal costs one pass through the log. In a room that is not public, the leaves are indexed, and an access check follows up to 64 invites back.
+
+**What remains** is in the limits: an ACL that a reset drops, and a withheld change of profile in a restricted room.
+
+Wider rules were written first, and undone because they shut out honest servers.
 
 ## What was tried
 
@@ -27,14 +40,15 @@ That is less bad than an honest server which every state shows as joined, and wh
 3. *A join is revived if its user has left beside a removal of its server.* An honest server was shut out when its moderator kicked one of its own users, while the other side of a partition banned that moderator.
    Counting only a user's own leave would mend that, but not the case below.
 
-## Why no design can tell the first and the third from honest histories
+## Honest histories with the same events
 
-In the first, let the banned server be honest. Its two messages crossed the ban in a partition, and came by different ways. A resident holds the same events, and every state shows that user as joined.
-A ban counts only if the resolution upholds it, so [promise 1](../../SECURITY.md#what-one-hostile-server-cannot-do) owes that server the room's events. The same goes for an ACL. Mending the tester's three cases one by one would leave this one.
+In the first, let the banned server be honest, with two messages that crossed the ban. We had taken that for a proof that no fix is possible, since every state shows that user as joined.
+But that server was removed by somebody who had the right, and nobody has asked it back. So it is owed nothing.
 
 In the third, the leave loses because it is dated before the join. In a restricted room, where the join passes again after it, an honest server writes just that if its clock is set back between the two.
-Its user is then joined in every state, and nobody has removed that user. The scenario's join cites an outdated join rule instead. The rule for only such joins leaves restricted rooms open. Both arguments are by reading.
+Its user is then joined in every state, and nobody has removed that user. The scenario's join cites an outdated join rule instead. The rule for only such joins leaves restricted rooms open. That is by reading.
 
-**Test.** Four scenarios in `tools/known-issues/resets.py`, of which that with the invite is expected to fail. These tests in `reading.rs` have the honest cases, and fail with the undone fix:
+**Test.** The scenarios in `tools/known-issues/resets.py`. In `reading.rs`: `a_removal_that_its_sender_s_later_demotion_undoes_holds_until_a_new_invite`,
+`an_invite_that_has_crossed_its_server_s_ban_counts_unless_it_lies_beside_its_sender_s_leave` and `a_user_who_has_spoken_since_a_reset_undid_its_kick_stays`. These have the honest cases, and fail with the undone fix:
 `a_ban_by_a_moderator_whom_both_sides_demote_shuts_no_server_out`, `a_user_whose_kick_a_reset_has_undone_stays_when_its_inviter_leaves`,
 `an_acl_that_was_lifted_does_not_come_back_when_resets_drop_both` and `a_local_moderator_s_kick_that_its_ban_defeats_shuts_no_server_out`.

@@ -4,11 +4,12 @@ import time
 
 from lib.federation import Server
 from lib.hostile import Hostile, event_id
-from lib.scenarios import CONTROL, eventually, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
 
 DELIVERER_GONE_SECONDS = 8
 
 
+@must_hold
 def abandoned_merges_are_dropped_if_their_deliverer_brings_the_far_parent():
     """A member has a server fetch 2,200 merges that all lack one far parent, so that no limit counts their work. It goes away, and later
     brings only that parent. The server must drop the merges, since nobody offers them any more. In the control the operator posts the parent."""

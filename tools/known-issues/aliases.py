@@ -3,9 +3,10 @@ import time
 
 from lib.federation import Server
 from lib.hostile import Hostile, canonical, event_id
-from lib.scenarios import CONTROL, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
 
 
+@must_hold
 def second_name_s_lost_join_does_not_come_back_after_a_ban():
     """A user of the hostile server's second name has a join that has lost, so no moderator sees it. After the ban a late message makes it win.
     In the control that message's parent never comes."""

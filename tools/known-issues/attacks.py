@@ -1,9 +1,10 @@
 """What one hostile server can do to honest ones with default settings."""
 from lib.federation import API, Server, require_alike, start_all
 from lib.hostile import Hostile, new_key
-from lib.scenarios import CONTROL, run, set_up
+from lib.scenarios import CONTROL, run, set_up, stated_limit
 
 
+@stated_limit
 def room_without_notaries_is_not_split():
     """In a room that names no notaries, a stranger shows A one key and B another, and joins through A. In the
     control it has one key."""

@@ -4,7 +4,7 @@ import time
 
 from lib.federation import ACCOMPLICE, HONEST, Server, in_room, require_alike, start_all
 from lib.members import Links
-from lib.scenarios import CONTROL, eventually, require, run, set_up, stated_limit, throughout
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit, throughout
 
 
 def close(server, room):
@@ -28,6 +28,7 @@ def require_shut_out(banned, room):
     throughout(40, lambda: require(b"SECRET" not in banned.call(in_room(room, "export")).body, "it gets a message from after its ban"))
 
 
+@must_hold
 def resident_that_has_missed_a_ban_lets_nobody_back_in():
     """C is down while A bans B and closes the room. It comes back while A is paused, and hears from B first. B must get nothing new."""
     servers, links = [Server(label) for label in "ABC"], Links()

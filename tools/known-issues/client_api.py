@@ -892,6 +892,7 @@ def room_with_a_member(links=None):
     return a, m, ada, mia, room
 
 
+@must_hold
 def member_strips_a_redacted_invite():
     """A moderator redacts an invite with a rude reason. A member's client must no longer get that reason. In the control it is a ban."""
     with set_up():

@@ -7,7 +7,7 @@ from nacl.signing import SigningKey
 from lib.federation import API, Server, escape, in_room
 from lib.hostile import Hostile, canonical, digest, event_id, redacted, signature
 from lib.members import Room
-from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up
+from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up, stated_limit
 
 IGNORED = b',"unsigned":{"org.roomstate.ignored":true}'
 
@@ -21,6 +21,7 @@ def set_users(admin, room, users):
     return admin.send(room, "m.room.power_levels", levels | {"users": users}, state_key="")
 
 
+@stated_limit
 def import_of_an_old_export_obeys_no_ignored_redaction():
     """A banned moderator redacts a message of which a relay has given only the redacted copy. The server ignores that, and is moved by
     an export without marks, as earlier versions made. It must still take the whole copy. In the control the export keeps its marks."""

@@ -1,8 +1,9 @@
 """What a server does not learn while it is out of a room."""
 from lib.federation import API, Server, require_alike, start_all
-from lib.scenarios import CONTROL, eventually, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
 
 
+@must_hold
 def returning_resident_obeys_a_former_moderator():
     """In a room of version 10 under `joined` visibility, a moderator redacts a message with a reason and leaves, while B is out. B returns,
     and must erase the message. In the control the moderator stays."""

@@ -283,6 +283,7 @@ def first_sync_after_a_start_claims_no_old_evidence():
     require(not status()["caught_up"], f"/sync says caught_up: true, while the room's state says {claim['caught_up']}, heard: {claim['heard']}")
 
 
+@must_hold
 def withheld_content_keeps_no_room_loaded():
     """A server in a room sends only the redacted copy of one message. The room must still be unloaded. In the control the message is whole."""
     with set_up():

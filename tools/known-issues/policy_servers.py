@@ -326,6 +326,7 @@ def member_gives_a_message_that_was_redacted_before_its_join(asks_first=False):
     require(not lacking and reply.status == 200, f"the member's pages lack {lacking}, which a resident's have. The message gets {reply}")
 
 
+@must_hold
 def member_gives_an_old_redacted_message_by_its_id():
     """The same, but the client asks for the message before it scrolls back. In the control it asks afterwards."""
     member_gives_a_message_that_was_redacted_before_its_join(not CONTROL)

@@ -30,6 +30,7 @@ def told(servers, room):
     return {label: (it["state_hash"][:6], f"caught_up: {it['caught_up']}") for label, it in answers.items()}
 
 
+@stated_limit
 def removed_server_gets_back_into_a_closed_room():
     """In a partition, A bans B's only user and closes the room. On B a second user joins and takes a name, which the
     resolution upholds. Within a minute of the heal both must have one state. In the control the room stays public."""

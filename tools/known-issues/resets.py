@@ -84,11 +84,13 @@ def acl_outlasts_its_moderator_s_demotion():
     outlasts_demotion(lambda it, moderator: it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator))
 
 
+@must_hold
 def kick_outlasts_its_moderator_s_demotion():
     """The moderator kicks that user. Only bans and ACLs are sent again after a demotion."""
     outlasts_demotion(lambda it, moderator: it.server.set_membership(it.room, it.evil.user, "leave", sender=moderator))
 
 
+@must_hold
 def withheld_invite_lets_nobody_in_after_a_ban():
     """The second user invites a third before it leaves, and that invite is the withheld parent of a message. It comes after the ban, and the
     third user joins. In the control the withheld parent is a message."""

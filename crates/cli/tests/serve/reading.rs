@@ -368,6 +368,80 @@ fn a_user_whose_removal_a_demotion_defeats_reads_on_although_another_was_banned_
     }
 }
 
+#[test]
+fn a_removal_that_its_sender_s_later_demotion_undoes_holds_until_a_new_invite() {
+    for membership in ["leave", "ban"] {
+        let mut scene = Scene::new(1);
+        let [target, moderator, inviter] = [(); 3].map(|()| scene.add_player());
+        let join = entry(&scene, MEMBER, &target.user);
+        scene.set_power(0, json!({&moderator.user: 100}));
+        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+        let removal = sketch.set_membership(&moderator, fork, &target.user, membership);
+        sketch.write(&moderator, &[removal], (POWER_LEVELS, Some("")), json!({"users": {}}));
+        sketch.messages(&target, fork, 1);
+        scene.deliver(0, &mut sketch);
+        let secret = scene.say(0);
+        assert_eq!(scene.membership(0, &target.user), json!(join));
+        assert_reads_up_to(&mut scene, &target, removal, secret);
+
+        scene.set_membership(0, &target.user, "leave");
+        assert_reads_up_to(&mut scene, &target, removal, secret);
+        let (invite, mut sketch) = (invite_by(&scene, &inviter, &target.user), scene.sketch(0));
+        sketch.set_membership(&target, invite, &target.user, "join");
+        push(&target.server, &scene.residents[0], &sketch.take_unsent());
+        assert!(scene.shows(0, &target, secret), "an invite does not let it back in");
+    }
+}
+
+#[test]
+fn a_user_who_has_spoken_since_a_reset_undid_its_kick_stays() {
+    let scene = Scene::new(1);
+    let [target, moderator] = [(); 2].map(|()| scene.add_player());
+    let join = entry(&scene, MEMBER, &target.user);
+    scene.set_power(0, json!({&moderator.user: 100}));
+    let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+    let kick = sketch.set_membership(&moderator, fork, &target.user, "leave");
+    let demotion =
+        sketch.write(&moderator, &[kick], (POWER_LEVELS, Some("")), json!({"users": {}}));
+    let old = sketch.messages(&target, fork, 1);
+    sketch.write(&target, &[old, demotion], ("m.room.message", None), json!({}));
+    scene.deliver(0, &mut sketch);
+    assert_is_in_room(&scene, &target, join);
+}
+
+#[test]
+fn an_invite_that_has_crossed_its_server_s_ban_counts_unless_it_lies_beside_its_sender_s_leave() {
+    for is_beside in [false, true] {
+        let scene = Scene::new(1);
+        let [first, guest, friend] = [(); 3].map(|()| scene.add_player());
+        let (banned, mut sketch) = (first.user.clone(), scene.sketch(0));
+        let second = Player { user: banned.replace("player", "second"), ..first };
+        let mut last = sketch.set_membership(&second, sketch.head(), &second.user, "join");
+        for player in [&guest, &friend] {
+            last = sketch.set_membership(player, last, &player.user, "leave");
+        }
+        scene.deliver(0, &mut sketch);
+        let (fork, mut sketch) = (scene.set_join_rule("invite"), scene.sketch(0));
+        // The resolution goes by the events' times.
+        let mut write = |sender, parent, target: &Player, membership| {
+            let (id, written_ms) =
+                (sketch.set_membership(sender, parent, &target.user, membership), now_ms());
+            eventually(|| now_ms() > written_ms);
+            id
+        };
+        let invite = write(&second, fork, &guest, "invite");
+        let join = write(&guest, invite, &guest, "join");
+        let further = write(&guest, join, &friend, "invite");
+        let last = write(&friend, further, &friend, "join");
+        write(&second, if is_beside { fork } else { last }, &second, "leave");
+        scene.set_membership(0, &banned, "ban");
+        scene.deliver(0, &mut sketch);
+        let secret = scene.say(0);
+        assert_eq!(scene.membership(0, &friend.user), json!(last));
+        assert_eq!([&guest, &friend].map(|it| scene.shows(0, it, secret)), [!is_beside; 2]);
+    }
+}
+
 fn invite_by(scene: &Scene, inviter: &Player, user: &str) -> EventId {
     let mut sketch = scene.sketch(0);
     let invite = sketch.set_membership(inviter, sketch.head(), user, "invite");

@@ -1,5 +1,7 @@
 //! A redaction erases: its target's content is served to nobody, and leaves the disk.
 
+mod moves;
+
 use std::fs;
 
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template, base64};
@@ -103,11 +105,15 @@ impl Scene {
 }
 
 fn node() -> Node {
+    stopped_node().started()
+}
+
+fn stopped_node() -> Node {
     let mut keys = Keys::default();
     for key in SERVERS.map(key) {
         keys.insert(key.server(), key.key_id(), key.verifying_key());
     }
-    Node::new().with_keys(&keys).started()
+    Node::new().with_keys(&keys)
 }
 
 fn stopped_after_importing(events: &[u8]) -> Node {

@@ -1,7 +1,9 @@
 //! What a withdrawal keeps of the judgements of redactions.
 
+use std::collections::HashMap;
+
 use roomstate_event::EventId;
-use roomstate_room::{Reach, Room};
+use roomstate_room::{Membership, Position, Reach, Room};
 use roomstate_store::Database;
 
 use crate::JobError;
@@ -10,6 +12,8 @@ use crate::JobError;
 const TABLE: &str = "limits of redactions";
 /// By waiting redaction, the target that it hides, and then the only server whose events it reaches, if any.
 pub(super) const HIDING_TABLE: &str = "waiting redactions";
+/// By ID, numbers that say in which order some events had come before a withdrawal.
+const ORDER_TABLE: &str = "order before withdrawals";
 /// The value for a redaction that was judged by a forged entry.
 const VOID: &[u8] = b"void";
 
@@ -29,7 +33,35 @@ pub(super) fn keep_limits(room: &mut Room<Database>) -> Result<(), JobError> {
             room.log_mut().put(TABLE, id.as_bytes(), &[reach as u8])?;
         }
     }
+    keep_order(room)
+}
+
+/// Notes the order of the obeyed redactions and of whatever may have taken a right since. The withdrawal
+/// resolves concurrent events in any order.
+fn keep_order(room: &mut Room<Database>) -> Result<(), JobError> {
+    let (obeyed, known) = (room.provisional_redactions(), earlier_order(room)?);
+    let matters = |it: &Position| {
+        obeyed.contains(it)
+            || room.key_at(*it) == Some(("m.room.power_levels", ""))
+            || room.membership_at(*it).is_some_and(|it| it != Membership::Join)
+    };
+    let since = obeyed.first().into_iter().flat_map(|first| first.until(room.end()));
+    let new = since.filter(matters).map(|it| room.id_at(it)).filter(|id| !known.contains_key(id));
+    for (id, number) in Vec::from_iter(new.zip(known.len() as u64..)) {
+        room.log_mut().put(ORDER_TABLE, id.as_bytes(), &number.to_be_bytes())?;
+    }
     Ok(())
+}
+
+/// That order.
+pub(super) fn earlier_order(room: &mut Room<Database>) -> Result<HashMap<EventId, u64>, JobError> {
+    let mut order = HashMap::new();
+    room.log_mut().each(ORDER_TABLE, |id, number| {
+        if let (Ok(id), Ok(number)) = (id.try_into(), number.try_into()) {
+            order.insert(EventId::from_bytes(id), u64::from_be_bytes(number));
+        }
+    })?;
+    Ok(order)
 }
 
 /// Says that a redaction's judgement must not outlast a withdrawal.

@@ -17,8 +17,8 @@ use roomstate_event::{EventId, Pdu, json, server_of};
 use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, StateId};
 use roomstate_store::{Database, transactions};
 
-use super::levels::{Indexed, Levels, cited_reach};
-use super::redaction_limits::{earlier_limit, void_limit};
+use super::levels::{Indexed, Levels, cited_reach, creators};
+use super::redaction_limits::{earlier_limit, earlier_order, void_limit};
 use super::{LiveRoom, member_erasures};
 use crate::JobError;
 use crate::keys::Unverified;
@@ -42,14 +42,21 @@ struct HasMemberErasures(bool);
 
 /// Tells which events came after the redactions that are being judged.
 enum Order {
-    /// The order in which they were resolved here.
-    Arrival,
+    /// The order in which they were first resolved here. It has numbers for those that a withdrawal has moved.
+    Arrival(HashMap<Position, u64>),
     /// Only those that build on a redaction came after it. For each event from the first of the
     /// `redactions` on, `descent` has a bit for each of them that it descends from.
     Descent { redactions: Vec<Position>, descent: Vec<u64> },
 }
 
 impl Order {
+    fn by_arrival(room: &mut Room<Database>) -> Result<Self, JobError> {
+        let moved = earlier_order(room)?.into_iter();
+        Ok(Self::Arrival(
+            moved.filter_map(|(id, number)| Some((room.position(&id)?, number))).collect(),
+        ))
+    }
+
     /// Covers the first few of some redactions, which come oldest first.
     fn by_descent(room: &Room<Database>, redactions: impl Iterator<Item = Position>) -> Self {
         let redactions = Vec::from_iter(redactions.take(ORDERED_AT_ONCE));
@@ -64,15 +71,18 @@ impl Order {
 
     fn covers(&self, redaction: Position) -> bool {
         match self {
-            Self::Arrival => true,
+            Self::Arrival(_) => true,
             Self::Descent { redactions, .. } => redactions.contains(&redaction),
         }
     }
 
     fn is_after(&self, event: Position, redaction: Position) -> bool {
         match self {
+            Self::Arrival(moved) => match (moved.get(&event), moved.get(&redaction)) {
+                (Some(event), Some(redaction)) => event >= redaction,
+                _ => event >= redaction,
+            },
             _ if event < redaction => false,
-            Self::Arrival => true,
             Self::Descent { redactions, descent } => redactions
                 .binary_search(&redaction)
                 .is_ok_and(|bit| descent[event.index() - redactions[0].index()] >> bit & 1 == 1),
@@ -88,7 +98,7 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
             (room.present().state()?, room.present().restrictions_for_redactions()?);
         let was_behind = room.slot::<WasBehind>().0.0;
         let by_descent = |room: &LiveRoom| Order::by_descent(room, room.unjudged_redactions());
-        let mut order = if was_behind { by_descent(room) } else { Order::Arrival };
+        let mut order = if was_behind { by_descent(room) } else { Order::by_arrival(room)? };
         while let Some(position) = room.unjudged_redaction() {
             if !order.covers(position) {
                 order = by_descent(room);
@@ -162,7 +172,7 @@ fn has_forged_entry(room: &mut LiveRoom, state: StateId, user: &str) -> Result<b
 
 /// Keeps the transaction's hash of a redaction's target, if an earlier version has put that where it
 /// will be erased. A member that has lost its disk asks its witnesses for it.
-fn keep_old_transaction(room: &mut LiveRoom, redaction: &Pdu) -> Result<(), JobError> {
+pub(crate) fn keep_old_transaction(room: &mut LiveRoom, redaction: &Pdu) -> Result<(), JobError> {
     const HASH_CHARACTERS: usize = 22;
     let target = redaction.redacts().map(|id| room.event(&id)).transpose()?.flatten();
     if let Some(target) = target
@@ -189,14 +199,20 @@ pub(super) fn keep_imported_erasures(room: &mut Room<Database>) -> Result<(), Jo
     Ok(())
 }
 
-/// How far a redaction would reach if its sender wrote it again now, but no further than it could then.
-pub(crate) fn reach_now(room: &mut LiveRoom, position: Position) -> Result<Reach, JobError> {
-    let redaction = room.event_at(position)?;
-    Ok(present_reach(room, redaction.sender())?.min(cited_reach(
-        room,
-        position,
-        redaction.sender(),
-    )?))
+/// How far a redaction would reach that a server's most powerful user wrote now.
+pub(crate) fn reach_now(room: &mut LiveRoom, server: &str) -> Result<Reach, JobError> {
+    let state = room.present().state()?;
+    let mut users = creators(&room.event_at(Position::FIRST)?);
+    for levels in room.present().settings(POWER_LEVELS)? {
+        let listed = json::get(levels.content(), "users").filter(|it| it.starts_with('{'));
+        users.extend(listed.into_iter().flat_map(json::members).map(|(user, _)| user.into()));
+    }
+    users.retain(|it| server_of(it) == Some(server));
+    let joins = room.joins_of(state, server);
+    let mut joined = joins.iter().filter_map(|id| room.position(id)).map(|it| room.sender_at(it));
+    let unlisted = joined.find(|user| !users.iter().any(|it| it == user));
+    users.extend(unlisted.map(String::from));
+    users.iter().try_fold(Reach::Nobody, |most, user| Ok(most.max(present_reach(room, user)?)))
 }
 
 /// Like [`Room::skip`], but the redactions among them hide their targets, if their senders could redact

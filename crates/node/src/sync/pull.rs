@@ -404,6 +404,9 @@ impl<'a> Driver<'a> {
         self.fetch_waiting().await?;
         self.note_posted().await?;
         self.fetch_whole_copies().await?;
+        if request.is_after_loss {
+            Box::pin(super::redactions::take_judgements(self.leader)).await?;
+        }
         self.is_behind_gap = may_be_at_gap && self.may_stay_behind_gap().await?;
         Ok(if self.is_behind_gap { Ending::UpToDate } else { ending })
     }

@@ -19,14 +19,14 @@ use tokio::time::sleep;
 
 use super::client::Remote;
 use super::{Syncing, TIMERS};
-use crate::rooms::idle;
+use crate::rooms::{idle, keep_old_transaction};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// The most redactions that one request names.
 pub(super) const MAX_ASKED: usize = 256;
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 /// A reach is sent as its place in this list.
-const REACHES: [Reach; 3] = [Reach::Nobody, Reach::OwnServer, Reach::Anybody];
+pub(super) const REACHES: [Reach; 3] = [Reach::Nobody, Reach::OwnServer, Reach::Anybody];
 
 /// How a replica has judged a redaction.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -84,6 +84,53 @@ async fn compare(remote: Remote<'_>) -> Result<bool, ClientError> {
     Ok(is_settled)
 }
 
+/// Takes a replica's judgements of the redactions that it has handed over. Judged anew they could come out
+/// otherwise, and that replica's disk may be the next to go.
+pub(super) async fn take_judgements(remote: Remote<'_>) -> Result<(), ClientError> {
+    let list = |room: &mut LiveRoom| {
+        let open = room.unjudged_redactions().chain(room.unnamed_redactions(&mut 0));
+        Ok(Vec::from_iter(open.map(|it| room.id_at(it))))
+    };
+    for ids in remote.room.run(Priority::Bulk, list).await?.chunks(MAX_ASKED) {
+        let judged = Vec::from_iter(ids.iter().copied().zip(ask(remote, ids).await?));
+        let take_all = move |room: &mut LiveRoom| {
+            judged.into_iter().try_for_each(|(id, it)| it.map_or(Ok(()), |it| take(room, &id, it)))
+        };
+        remote.room.run(Priority::Bulk, take_all).await?;
+    }
+    Ok(())
+}
+
+fn take(room: &mut LiveRoom, id: &EventId, theirs: Judged) -> Result<(), JobError> {
+    let Some((position, (reach, target))) = room.position(id).zip(theirs.for_room(room)) else {
+        return Ok(());
+    };
+    let Some(target) = room.target_at(position)?.or(target) else { return Ok(()) };
+    let redaction = room.event_at(position)?;
+    keep_old_transaction(room, &redaction)?;
+    match theirs {
+        Judged::Provisional { .. } => room.judge_naming(position, target, reach)?,
+        // Our own judgement notes which assumed event limits it.
+        _ if reach == Reach::Nobody && room.has_assumed_events() => {}
+        _ => room.judge_for_good(position, target, reach)?,
+    }
+    Ok(())
+}
+
+impl Judged {
+    /// The reach and the target, unless they rest on an assumption and the room has none.
+    fn for_room(self, room: &LiveRoom) -> Option<(Reach, Option<EventId>)> {
+        let (reach, target) = match self {
+            Self::Reach(reach) => (reach, None),
+            Self::WithTarget(reach, target) => (reach, Some(target)),
+            Self::Provisional { reach, target } => {
+                room.has_assumed_events().then_some((reach, Some(target)))?
+            }
+        };
+        Some((REACHES.get(reach).copied().unwrap_or(Reach::Nobody), target))
+    }
+}
+
 pub(super) async fn ask(
     remote: Remote<'_>,
     ids: &[EventId],
@@ -113,15 +160,7 @@ fn adopt(
 ) -> Result<(), JobError> {
     for (id, theirs) in judged {
         let Some(redaction) = room.position(&id) else { continue };
-        let (theirs, target) = match theirs {
-            Judged::Reach(reach) => (reach, None),
-            Judged::WithTarget(reach, target) => (reach, Some(target)),
-            Judged::Provisional { reach, target } if room.has_assumed_events() => {
-                (reach, Some(target))
-            }
-            Judged::Provisional { .. } => continue,
-        };
-        let theirs = REACHES.get(theirs).copied().unwrap_or(Reach::Nobody);
+        let Some((theirs, target)) = theirs.for_room(room) else { continue };
         if room.reach_at(redaction)?.is_some_and(|ours| ours < theirs)
             && let Some(target) = room.target_at(redaction)?.or(target)
         {
@@ -133,7 +172,7 @@ fn adopt(
 }
 
 /// Tells a replica how far each of some redactions reaches here, or null if it is not judged.
-/// Any other server that may read the room is told the targets of our own.
+/// Any other server that may read the room is told the targets of those that are judged for good, and of our own.
 pub(super) async fn serve(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
@@ -146,7 +185,7 @@ pub(super) async fn serve(
         let read = move |room: &mut LiveRoom| {
             room.present().require_full_access(&asker)?;
             room.require_serving()?;
-            ids.iter().take(MAX_ASKED).map(|id| own_target(room, id)).collect()
+            ids.iter().take(MAX_ASKED).map(|id| target_for_others(room, id)).collect()
         };
         return Ok(Json(room.run_as(request.sender(), Priority::Bulk, read).await?));
     }
@@ -155,11 +194,11 @@ pub(super) async fn serve(
     Ok(Json(room.run(Priority::Bulk, read).await?))
 }
 
-fn own_target(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobError> {
-    let is_own =
-        |it: &Position| server_of(room.sender_at(*it)) == Some(&room.context.settings.name);
-    let Some(position) = room.position(id).filter(is_own) else { return Ok(None) };
-    let reach = room.reach_at(position)?;
+fn target_for_others(room: &mut LiveRoom, id: &EventId) -> Result<Option<Judged>, JobError> {
+    let Some(position) = room.position(id) else { return Ok(None) };
+    let is_own = server_of(room.sender_at(position)) == Some(&room.context.settings.name);
+    let reach =
+        room.reach_at(position)?.filter(|it| is_own || !room.is_provisional_at(position, *it));
     let reach = REACHES.iter().position(|it| Some(*it) == reach);
     Ok(reach.zip(room.target_at(position)?).map(|(reach, it)| Judged::WithTarget(reach, it)))
 }

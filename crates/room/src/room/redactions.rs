@@ -213,17 +213,26 @@ impl<L: Log> Room<L> {
             .collect()
     }
 
-    /// How far a redaction was judged to reach, unless its erased target shows that in an export.
-    pub fn reach_to_export(&mut self, event: &Pdu) -> Result<Option<Reach>, RoomError> {
-        let (Some(target), Some(position)) = (event.redacts(), self.position(&event.id())) else {
-            return Ok(None);
+    /// How far a redaction was judged to reach, unless its erased target shows that in an export. The target
+    /// comes with it if this copy no longer names that.
+    pub fn reach_to_export(
+        &mut self,
+        event: &Pdu,
+    ) -> Result<Option<(Reach, Option<EventId>)>, RoomError> {
+        let Some(position) = self.position(&event.id()) else { return Ok(None) };
+        let Some(target) = event.redacts() else {
+            let Some(&target) = self.dag.redactions.targets.get(&position.event()) else {
+                return Ok(None);
+            };
+            return Ok(self.reach_at(position)?.map(|it| (it, Some(target))));
         };
-        Ok(match self.position(&target) {
+        let reach = match self.position(&target) {
             _ if self.verdict_at(position).is_err() => None,
             Some(it) if self.is_redacted_at(it) => None,
             Some(_) => self.reach_at(position)?.and(Some(Reach::Nobody)),
             None => self.reach_at(position)?,
-        })
+        };
+        Ok(reach.map(|it| (it, None)))
     }
 
     /// Erases whatever the stored judgements cover. An older file under a newer write-ahead log can

@@ -21,6 +21,8 @@ const USUAL: [&str; 13] = [
 ];
 /// Fields that some servers do put into their events.
 const TRADITIONAL: [&str; 4] = ["membership", "origin", "prev_state", "redacts"];
+/// The key in `unsigned` for the target of a redaction that is itself redacted.
+const TARGET: &str = "org.roomstate.redacts";
 /// Every combination of the doubtful fields is tried if there are no more than this many.
 const MOST_COMBINED: usize = 5;
 
@@ -49,17 +51,24 @@ pub fn parse_exported(line: &[u8], version: RoomVersion) -> Result<Pdu, EventErr
 
 /// Writes into a redaction's canonical JSON how far it was judged to reach. Without that it would be judged
 /// again by a later state, and a target that lacks its content would pass for erased.
-pub fn mark_reach(redaction: &str, reach: Reach) -> String {
-    let (unsigned, (key, value)) =
-        (json::get(redaction, "unsigned").unwrap_or("{}"), mark_of(reach));
-    json::with_member(redaction, "unsigned", &json::with_member(unsigned, key, value))
+pub fn mark_reach(redaction: &str, (reach, target): (Reach, Option<EventId>)) -> String {
+    let (key, value) = mark_of(reach);
+    let mut unsigned =
+        json::with_member(json::get(redaction, "unsigned").unwrap_or("{}"), key, value);
+    if let Some(target) = target {
+        unsigned = json::with_member(&unsigned, TARGET, &format!(r#""{target}""#));
+    }
+    json::with_member(redaction, "unsigned", &unsigned)
 }
 
-pub(super) fn marked_reach(line: &[u8]) -> Option<Reach> {
+pub(super) fn marked_reach(line: &[u8]) -> Option<(Reach, Option<EventId>)> {
     let event = json::canonical_with_any_numbers(line).ok()?;
     let unsigned = json::get(&event, "unsigned")?;
     let is_marked = |(key, value)| json::get(unsigned, key) == Some(value);
-    [Reach::Nobody, Reach::OwnServer, Reach::Anybody].into_iter().find(|it| is_marked(mark_of(*it)))
+    let reach = [Reach::Nobody, Reach::OwnServer, Reach::Anybody]
+        .into_iter()
+        .find(|it| is_marked(mark_of(*it)))?;
+    Some((reach, json::get(unsigned, TARGET).and_then(|it| json::string(it)?.parse().ok())))
 }
 
 /// The key in `unsigned`, and its value.

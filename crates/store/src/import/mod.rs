@@ -106,15 +106,20 @@ pub struct Imported<L> {
 /// No signature covers a mark, so none may erase an event of the file.
 fn judge_as_marked<L: Log>(
     room: &mut Room<L>,
-    reaches: &HashMap<EventId, Reach>,
+    reaches: &BTreeMap<EventId, (Reach, Option<EventId>)>,
 ) -> Result<(), RoomError> {
-    for position in Vec::from_iter(room.unjudged_redactions()) {
-        if let Some(&reach) = reaches.get(&room.id_at(position))
-            && (reach == Reach::Nobody
-                || !room.target_at(position)?.is_some_and(|it| room.holds(&it)))
-        {
-            room.judge(position, reach)?;
-        }
+    let unjudged = Vec::from_iter(room.unjudged_redactions());
+    for (id, &(reach, named)) in reaches {
+        let Some(position) = room.position(id).filter(|&it| room.verdict_at(it).is_ok()) else {
+            continue;
+        };
+        let target = match (room.target_at(position)?, named) {
+            (Some(_), _) if unjudged.binary_search(&position).is_err() => continue,
+            (Some(target), _) if reach == Reach::Nobody || !room.holds(&target) => target,
+            (None, Some(target)) if room.event(&target)?.is_none_or(|it| !it.is_whole()) => target,
+            _ => continue,
+        };
+        room.judge_naming(position, target, reach)?;
     }
     Ok(())
 }
@@ -207,7 +212,8 @@ impl<'a> Import<'a> {
         let (mut unchecked, mut unreadable) = (BTreeMap::new(), 0);
         let check = |line: &[u8]| {
             let checked = subject.check_line(line, self);
-            let redaction = checked.as_ref().ok().filter(|(it, _)| it.redacts().is_some());
+            let redaction =
+                checked.as_ref().ok().filter(|(it, _)| it.event_type() == "m.room.redaction");
             let marked =
                 redaction.and_then(|(it, _)| Some((it.id(), exported::marked_reach(line)?)));
             let hides_event = |error: &LineError| {
@@ -216,7 +222,7 @@ impl<'a> Import<'a> {
             };
             (checked.as_ref().is_err_and(hides_event), marked, checked)
         };
-        let mut reaches = HashMap::new();
+        let mut reaches = BTreeMap::new();
         file.for_each_line(self.threads, check, |place, (is_damaged, marked, checked)| {
             reaches.extend(marked);
             unreadable += usize::from(is_damaged);

@@ -237,6 +237,10 @@ async fn serve_chunk(
     let (room, reader) = (resident.directory.room(&room_id)?, request.origin.clone());
     let find_state = move |room: &mut LiveRoom| {
         room.present().require_full_access(&reader)?;
+        // The newcomer keeps these entries, and no feed brings it a redaction from before its join.
+        if room.unjudged_redaction().is_some() {
+            room.require_serving()?;
+        }
         room.state_before(&id).map_err(|_| room.unknown_event())
     };
     let chunk = resident.proving.chunk((&room, request.sender()), range, find_state).await?;

@@ -237,9 +237,11 @@ impl LiveRoom {
     }
 
     /// Refuses with a retry hint while the room [is behind the gate](Standing::is_gated). It guards the
-    /// content of events, since the room may lack their redactions.
+    /// content of events, since the room may lack their redactions, or have yet to judge some after a restart.
     pub fn require_redactions(&mut self) -> Result<(), JobError> {
-        match self.standing.is_gated(&self.context, self.room_id()) && !self.is_private_import()? {
+        let may_lack_some = self.standing.is_gated(&self.context, self.room_id())
+            || self.standing == Standing::Consulting && self.unjudged_redaction().is_some();
+        match may_lack_some && !self.is_private_import()? {
             true => Err(present::catching_up()),
             false => Ok(()),
         }

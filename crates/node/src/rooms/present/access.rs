@@ -119,7 +119,9 @@ impl Present<'_> {
         }
         for event in rests_on.iter().chain([event]) {
             if self.rests_on_revived_join(event)? {
-                return Err(JobError::forbidden("only a state reset has put that user back"));
+                return Err(JobError::forbidden(
+                    "only a state reset or a withheld invite lets that user in. It needs a new invite",
+                ));
             }
         }
         Ok(())
@@ -155,8 +157,9 @@ impl Present<'_> {
 
     /// Whether a server has a joined user, or an unmerged join that would pass.
     pub fn is_in_room(&mut self, server: &str) -> Result<bool, JobError> {
-        let (leaves, removals) = (self.unmerged_leaves(server)?, self.removals_of(server)?);
-        let (is_plain, (view, room)) = (leaves.is_empty() && removals.is_empty(), self.view()?);
+        let (leaves, is_public) = (self.unmerged_leaves(server)?, self.is_public()?);
+        let removals = if is_public { Vec::new() } else { self.removals_of(server)? };
+        let (is_plain, (view, room)) = (leaves.is_empty() && is_public, self.view()?);
         if is_plain && room.keeps_joined_member(view.state, &view.restrictions, server) {
             return Ok(true);
         }

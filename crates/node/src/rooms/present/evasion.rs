@@ -51,6 +51,9 @@ impl Present<'_> {
         }
         for ([event, _], precedes) in pairs.iter().zip(self.room.precede(&pairs)) {
             *is_shown.entry(self.room.id_at(*event)).or_insert(true) &= precedes;
+            if !precedes {
+                self.note_hidden(*event)?;
+            }
         }
         Ok(is_shown)
     }

@@ -94,7 +94,7 @@ impl Present<'_> {
         let (was_merged, is_merged) = (|it| old.merged.contains(it), |it| new.merged.contains(it));
         let change = self.room.losses([old.state, new.state], [&was_merged, &is_merged]);
         self.memory.revisions += u64::from(change.is_more_than_joins);
-        if change.has_lost_non_join {
+        if change.has_lost_non_join || self.has_hidden_events()? {
             self.note_unhidden([old.state, new.state])?;
         }
         if !change.removed.is_empty() || !change.reset.is_empty() {

@@ -93,6 +93,7 @@ pub(super) struct PresentMemory {
     memberships: leaves::Memberships,
     readers: removal::Readers,
     revived_joins: revived_joins::RevivedJoins,
+    hidden: unhidden::Hidden,
     withdrawn: withdrawn::Withdrawn,
 }
 
@@ -162,6 +163,7 @@ impl PresentMemory {
             late_removals: late_removals::LateRemovals::default(),
             readers: removal::Readers::default(),
             revived_joins: revived_joins::RevivedJoins::default(),
+            hidden: unhidden::Hidden::default(),
             withdrawn: withdrawn::Withdrawn::load(room),
         }
     }

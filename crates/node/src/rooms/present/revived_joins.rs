@@ -7,10 +7,14 @@
 //!
 //! A join that the removal has not seen counts as revived too if it is *outdated*: it cites a public join
 //! rule that its own parents had replaced. No honest server writes that, and only that lets it win the merge.
+//! So does one that has *slipped in* beside the closing of the room, while its server was removed.
 //!
 //! This needs only the log, so it holds after a restart and on a server that comes later.
 
-use std::collections::HashMap;
+mod undone;
+mod withheld_invites;
+
+use std::collections::{HashMap, HashSet};
 
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_protocol::join::AUTHORISER;
@@ -23,6 +27,7 @@ use super::late_removals::ancestors_from;
 use super::overruled::Overruled;
 use super::{Present, PresentMemory, View, catching_up};
 use crate::JobError;
+use crate::rooms::membership_of;
 
 /// How many of a server's newest kicks and bans count. Each may have an old state recalled.
 const MAX_REMOVALS: usize = 32;
@@ -31,12 +36,18 @@ const MAX_REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct RevivedJoins {
-    /// What was found of each join and removal that were asked about.
-    known: HashMap<(Position, Position), Option<Revived>>,
+    /// What was found of each join and removal that were asked about, by whether that was undone.
+    known: HashMap<(Position, Position, bool), Option<Revived>>,
     /// By user, the kicks, bans and unbans, as far as the log has been `searched`.
     restrictions: HashMap<String, Vec<Position>>,
+    /// The same for users' own leaves, but for those beyond a gap.
+    leaves: HashMap<String, Vec<Position>>,
     searched: Position,
     overruled: Overruled,
+    excuses: undone::Excuses,
+    /// The removals that counted as [`undone`] when their servers were last asked about.
+    undone: HashSet<Position>,
+    invites: withheld_invites::Known,
     /// The join rule of the view whose removals were last asked for.
     rule: Option<Position>,
     /// The newest rule in that one's line that has replaced a public one. `known` depends on it.
@@ -66,6 +77,7 @@ impl RevivedJoins {
                 newest.flat_map(|it| line(room, it).take_while(|&it| !is_join(room, it)));
             removals.extend(since_join.filter(|&it| is_forced(room, it)));
             let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
+            removals.extend(self.undone_removals(room, view, entry, join)?);
             let kicks = self.kicks_of(room, room.sender_at(join));
             let (earlier, later) = kicks.split_at(kicks.partition_point(|&it| it < join));
             let (of_join, of_others): (Vec<Position>, Vec<_>) =
@@ -86,6 +98,32 @@ impl RevivedJoins {
         Ok(removals.split_off(removals.len().saturating_sub(MAX_REMOVALS)))
     }
 
+    /// The kicks and bans that have ended a user's stay, and that a reset has [`undone`]. `join` is the
+    /// last in the line of its `entry`.
+    fn undone_removals(
+        &mut self,
+        room: &mut Room<Database>,
+        view: &View,
+        entry: Position,
+        join: Position,
+    ) -> Result<Vec<Position>, JobError> {
+        let all = self.restrictions_of(room, room.sender_at(join)).iter().copied();
+        let ending = all.filter(|&it| is_forced(room, it) && ends_stay_of(room, it, join));
+        let mut found = Vec::new();
+        for removal in Vec::from_iter(ending.take(MAX_REMOVALS)) {
+            self.undone.remove(&removal);
+            if !is_in_line(room, entry, removal)
+                && !self.overruled.contains(room, view, removal)
+                && !self.excuses.excuse(room, removal)
+                && !may_follow_kick(room, join, removal)?
+            {
+                self.undone.insert(removal);
+                found.push(removal);
+            }
+        }
+        Ok(found)
+    }
+
     /// Whether a join is revived after one of its server's `removals`.
     pub fn find(
         &mut self,
@@ -97,13 +135,16 @@ impl RevivedJoins {
             self.known.clear();
         }
         for &removal in removals {
-            let found = match self.known.get(&(join, removal)) {
+            let is_undone = self.undone.contains(&removal) && ends_stay_of(room, removal, join);
+            let found = match self.known.get(&(join, removal, is_undone)) {
                 Some(&found) => found,
                 // Nothing shows who was joined at a removal behind a gap.
                 None if room.is_outlier_at(removal) => None,
+                None if is_undone => (!was_joined_at_closing(room, join, removal, self.closing)?)
+                    .then_some(Revived { entry_then: Some(removal) }),
                 None => revived_after(room, join, removal, self.closing)?,
             };
-            self.known.insert((join, removal), found);
+            self.known.insert((join, removal, is_undone), found);
             if found.is_some() {
                 return Ok(found);
             }
@@ -120,14 +161,22 @@ impl RevivedJoins {
 
     /// All kicks, bans and unbans of a user, the oldest first.
     pub fn restrictions_of(&mut self, room: &Room<Database>, user: &str) -> &[Position] {
+        self.search(room);
+        self.restrictions.get(user).map_or(&[], Vec::as_slice)
+    }
+
+    fn search(&mut self, room: &Room<Database>) {
         for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
-            if room.effect_at(event) == Effect::Restricts
-                && let Some(("m.room.member", user)) = room.key_at(event)
-            {
+            let Some(("m.room.member", user)) = room.key_at(event) else { continue };
+            if room.effect_at(event) == Effect::Restricts {
                 self.restrictions.entry(user.into()).or_default().push(event);
+            } else if room.membership_at(event) == Some(Membership::Leave)
+                && room.verdict_at(event).is_ok()
+                && !room.is_assumed_at(event)
+            {
+                self.leaves.entry(user.into()).or_default().push(event);
             }
         }
-        self.restrictions.get(user).map_or(&[], Vec::as_slice)
     }
 
     fn note_closing(&mut self, room: &mut Room<Database>, view: &View) -> Result<(), JobError> {
@@ -164,26 +213,43 @@ impl Present<'_> {
         revived_joins.removals(self.room, view.as_ref().ok_or_else(catching_up)?, server)
     }
 
-    /// Whether a join is revived after one of its server's `removals`.
+    /// Whether a join is revived after one of its server's `removals`, or rests on a withheld invite.
     pub(super) fn revived(
         &mut self,
         join: Position,
         removals: &[Position],
     ) -> Result<Option<Revived>, JobError> {
-        self.memory.revived_joins.find(self.room, join, removals)
+        Ok(match self.memory.revived_joins.find(self.room, join, removals)? {
+            None => self.rests_on_withheld_invite(join)?.then_some(Revived { entry_then: None }),
+            found => found,
+        })
     }
 
     /// Whether a membership event is made or authorised by a user whose join is revived, and whose
-    /// server has no other place in the room. The rules take that user for joined.
+    /// server has no other place in the room. The rules take that user for joined. The same goes for a
+    /// withheld invite, and for a join of its user.
     pub(super) fn rests_on_revived_join(&mut self, event: &Pdu) -> Result<bool, JobError> {
+        if let Some(position) = self.room.position(&event.id())
+            && self.rests_on_withheld_invite(position)?
+        {
+            return Ok(true);
+        }
         let authoriser = json::get(event.content(), AUTHORISER).and_then(json::string);
         for user in authoriser.as_deref().into_iter().chain([event.sender()]) {
             let (server, (view, room)) = (server_of(user).unwrap_or_default(), self.view()?);
             let entry =
                 room.get(view.state, "m.room.member", user).and_then(|it| room.position(&it));
-            let Some(join) = entry.filter(|&it| is_join(room, it)) else { continue };
-            let removals = self.removals_of(server)?;
-            if self.revived(join, &removals)?.is_some() && !self.is_in_room(server)? {
+            let is_revived = match entry {
+                Some(join) if is_join(room, join) => {
+                    let removals = self.removals_of(server)?;
+                    self.revived(join, &removals)?.is_some()
+                }
+                Some(invite) if membership_of(event).as_deref() == Some("join") => {
+                    self.rests_on_withheld_invite(invite)?
+                }
+                _ => false,
+            };
+            if is_revived && !self.is_in_room(server)? {
                 return Ok(true);
             }
         }
@@ -198,8 +264,9 @@ fn revived_after(
     closing: Option<Position>,
 ) -> Result<Option<Revived>, JobError> {
     // A change of profile is no better than the join that it builds on.
-    let first = line(room, join).take_while(|&it| is_join(room, it)).last().unwrap_or(join);
-    let is_withheld = is_outdated_beside(room, join, removal)?;
+    let first = first_join(room, join);
+    let is_withheld =
+        is_outdated_beside(room, join, removal)? || has_slipped_in(room, first, removal, closing)?;
     if first > removal && !is_withheld {
         return Ok(None);
     }
@@ -209,9 +276,74 @@ fn revived_after(
     if holds || !is_withheld && !descends(room, removal, first) {
         return Ok(None);
     }
+    Ok((!was_joined_at_closing(room, join, removal, closing)?).then_some(Revived { entry_then }))
+}
+
+/// Whether the room was closed after a removal, with a join's user in it.
+fn was_joined_at_closing(
+    room: &mut Room<Database>,
+    join: Position,
+    removal: Position,
+    closing: Option<Position>,
+) -> Result<bool, JobError> {
     let closing = closing.filter(|&it| descends(room, it, removal));
     let at_closing = closing.map(|it| entry_after(room, it, join)).transpose()?.flatten();
-    Ok((!at_closing.is_some_and(|it| is_join(room, it))).then_some(Revived { entry_then }))
+    Ok(at_closing.is_some_and(|it| is_join(room, it)))
+}
+
+/// Whether a join without another server's invite is concurrent with the `closing`, and its server had no
+/// joined user once the room had both that and the `removal`.
+fn has_slipped_in(
+    room: &mut Room<Database>,
+    join: Position,
+    removal: Position,
+    closing: Option<Position>,
+) -> Result<bool, JobError> {
+    let Some(closing) = closing else { return Ok(false) };
+    let server = server_of(room.sender_at(join)).unwrap_or_default().to_owned();
+    let is_invited = room.replaced_at(join).is_some_and(|it| {
+        room.membership_at(it) == Some(Membership::Invite)
+            && server_of(room.sender_at(it)) != Some(&server)
+    });
+    if is_invited
+        || [join, removal, closing].iter().any(|&it| room.is_assumed_at(it))
+        || room.precede(&[[join, closing], [closing, join]]).contains(&true)
+    {
+        return Ok(false);
+    }
+    let last = if descends(room, closing, removal) { closing } else { removal };
+    let state = room.state_after(&[room.id_at(last)])?;
+    Ok(!room.has_joined_member(state, &server))
+}
+
+/// Whether a join is a change of profile beside a kick, under a rule that would let its user join again.
+/// That wins without any reset.
+fn may_follow_kick(
+    room: &mut Room<Database>,
+    join: Position,
+    kick: Position,
+) -> Result<bool, JobError> {
+    let is_earlier = room.replaced_at(kick).is_some_and(|it| is_in_line(room, it, join));
+    let rule = room.cited_at(join, (JOIN_RULES, ""));
+    let rule = rule.filter(|_| !is_earlier && room.membership_at(kick) == Some(Membership::Leave));
+    Ok(rule.map(|it| room.event_at(it)).transpose()?.is_some_and(|it| {
+        !matches!(json::get(it.content(), "join_rule"), Some(r#""invite""# | r#""knock""#))
+    }))
+}
+
+/// Whether a removal has replaced this join, or another with only changes of profile in between.
+fn ends_stay_of(room: &Room<Database>, removal: Position, join: Position) -> bool {
+    let ended = room.replaced_at(removal).filter(|&it| is_join(room, it));
+    ended.is_some_and(|it| first_join(room, it) == first_join(room, join))
+}
+
+/// The join that a change of profile builds on.
+fn first_join(room: &Room<Database>, join: Position) -> Position {
+    line(room, join).take_while(|&it| is_join(room, it)).last().unwrap_or(join)
+}
+
+fn is_in_line(room: &Room<Database>, entry: Position, event: Position) -> bool {
+    line(room, entry).find(|&it| it <= event) == Some(event)
 }
 
 /// Whether a join, or one whose profile it changes, is outdated, and neither precedes nor follows a removal.
@@ -238,13 +370,14 @@ fn is_outdated_beside(
     Ok(false)
 }
 
-/// The membership of a join's user in the state after an event.
+/// The entry of a membership's user in the state after an event.
 pub(super) fn entry_after(
     room: &mut Room<Database>,
     event: Position,
-    join: Position,
+    membership: Position,
 ) -> Result<Option<Position>, JobError> {
-    let (user, state) = (room.sender_at(join).to_owned(), room.state_after(&[room.id_at(event)])?);
+    let user = room.key_at(membership).unwrap_or_default().1.to_owned();
+    let state = room.state_after(&[room.id_at(event)])?;
     Ok(room.get(state, "m.room.member", &user).and_then(|it| room.position(&it)))
 }
 
@@ -255,7 +388,7 @@ fn is_hidden(
     kick: Position,
     entry: Position,
 ) -> Result<bool, JobError> {
-    if is_join(room, entry) || line(room, entry).find(|&it| it <= kick) == Some(kick) {
+    if is_join(room, entry) || is_in_line(room, entry, kick) {
         return Ok(false);
     }
     let kick = room.event_at(kick)?;

@@ -1,28 +1,76 @@
-//! Events that a ban, a kick, a mute or a join rule hid, and that count again since it has lost.
+//! Events that a ban, a kick, a mute or a join rule hid, and that count again since it has lost or ended.
 //!
 //! A timeline judges each event as it passes. So whoever follows one has to be told of these.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use roomstate_protocol::parents::{Effect, Position};
+use roomstate_protocol::sync::wire::unpack_ids;
 use roomstate_room::{Membership, Restrictions, Room, StateId};
 use roomstate_store::Database;
 
+use super::access::{JOIN_RULES, MEMBER};
 use super::{Present, TABLE, read, write};
 use crate::JobError;
 
 const UNHIDINGS_KEY: &str = "unhidings";
 const MAX_UNHIDINGS_KEPT: usize = 256;
+/// Its keys are the IDs of the events that a reader was not shown.
+const HIDDEN_TABLE: &str = "hidden events";
+
+/// Those by their senders, once they have been loaded.
+#[derive(Default)]
+pub(super) struct Hidden(Option<HashMap<String, BTreeSet<Position>>>);
+
+impl Hidden {
+    fn by_sender(
+        &mut self,
+        room: &mut Room<Database>,
+    ) -> Result<&mut HashMap<String, BTreeSet<Position>>, JobError> {
+        let mut ids = Vec::new();
+        if self.0.is_none() {
+            room.log_mut().each(HIDDEN_TABLE, |id, _| ids.extend(unpack_ids(id)))?;
+        }
+        let by_sender = self.0.get_or_insert_default();
+        for event in ids.iter().filter_map(|id| room.position(id)) {
+            by_sender.entry(room.sender_at(event).into()).or_default().insert(event);
+        }
+        Ok(by_sender)
+    }
+}
 
 impl Present<'_> {
-    /// Those of the events before `end` that the first state hides, by an entry which the second has lost.
-    /// What evades a restriction that was merely lifted stays hidden.
+    /// Notes that a reader is not shown an event. Otherwise every join would need a search of the log.
+    pub(super) fn note_hidden(&mut self, event: Position) -> Result<(), JobError> {
+        let by_sender = self.memory.hidden.by_sender(self.room)?;
+        if by_sender.entry(self.room.sender_at(event).into()).or_default().insert(event) {
+            let id = self.room.id_at(event);
+            self.room.log_mut().put(HIDDEN_TABLE, id.as_bytes(), &[])?;
+        }
+        Ok(())
+    }
+
+    /// Whether there is any such event.
+    pub(super) fn has_hidden_events(&mut self) -> Result<bool, JobError> {
+        Ok(!self.memory.hidden.by_sender(self.room)?.is_empty())
+    }
+
+    /// Those of the events before `end` that the first state hides, and the second does not.
     pub fn unhidden(&mut self, [before, after]: [StateId; 2], end: Position) -> Vec<Position> {
         let room = &mut *self.room;
+        // A failure of the disk surfaces in the commit.
+        let noted = self.memory.hidden.by_sender(room).ok();
         let (mut users, mut suspects) = (HashSet::new(), BTreeSet::new());
         for (event_type, key) in
             room.differing_keys([before, after], usize::MAX).unwrap_or_default()
         {
+            match (&noted, &*event_type) {
+                (Some(noted), MEMBER) => suspects.extend(noted.get(&key).into_iter().flatten()),
+                (Some(noted), JOIN_RULES | "m.room.power_levels") => {
+                    suspects.extend(noted.values().flatten())
+                }
+                _ => {}
+            }
             let [Some(old), new] = [before, after]
                 .map(|it| room.get(it, &event_type, &key).and_then(|id| room.position(&id)))
             else {

@@ -1,18 +1,18 @@
-//! Redactions that wait for ancestors.
+//! Redactions that wait for ancestors, or for the end of a restart.
 //!
 //! Behind a gap that may last for ever. So one *hides* its target if its sender could have redacted that
 //! when it came. It erases nothing, since the missing events may reject it. The hiding ends when the
 //! redaction is judged, rejected or dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::EventId;
-use roomstate_room::Reach;
+use roomstate_room::{Position, Reach};
 
-use super::present_reach;
+use super::{ORDERED_AT_ONCE, Order, present_reach, reach_of};
 use crate::JobError;
-use crate::rooms::LiveRoom;
 use crate::rooms::redaction_limits::{HIDING_TABLE, earlier_limit};
+use crate::rooms::{LiveRoom, Standing};
 
 /// The redactions that hide their targets, with those.
 #[derive(Default)]
@@ -20,6 +20,8 @@ struct Hiding {
     targets: BTreeMap<EventId, EventId>,
     /// The resolved and the waiting events, and whether any was unjudged, at the last look.
     seen: Option<(usize, usize, bool)>,
+    /// The unjudged redactions that have been looked at since the restart.
+    tried: BTreeSet<Position>,
 }
 
 /// Has the room hide just what it should. A room that `is_behind` has no present to judge new ones by.
@@ -35,7 +37,33 @@ pub(super) fn update(room: &mut LiveRoom, is_behind: bool) -> Result<(), JobErro
             false => hiding.end_settled(room),
         }
     })?;
+    if room.standing() == Standing::Consulting {
+        hide_unjudged(room)?;
+    }
     hide_targets(room, &new)
+}
+
+/// After a restart a room judges nothing for some seconds, and yet answers other servers. Meanwhile each
+/// redaction hides what it would erase if the room had caught up now.
+fn hide_unjudged(room: &mut LiveRoom) -> Result<(), JobError> {
+    let (Hiding { tried, .. }, events) = room.slot();
+    let new = Vec::from_iter(events.unjudged_redactions().filter(|it| !tried.contains(it)));
+    for new in new.chunks(ORDERED_AT_ONCE) {
+        let (state, restrictions) =
+            (room.present().state()?, room.present().restrictions_for_redactions()?);
+        let order = Order::by_descent(room, new.iter().copied());
+        for &position in new {
+            let (reach, _) = reach_of(room, position, (state, &restrictions), &order)?;
+            let redaction = room.event_at(position)?;
+            if let Some(target) = room.target_at(position)?.filter(|_| reach != Reach::Nobody) {
+                let origin = (reach == Reach::OwnServer).then(|| redaction.origin().into());
+                room.slot::<Hiding>().0.targets.insert(redaction.id(), target);
+                room.hide_for(redaction.id(), target, origin);
+            }
+            room.slot::<Hiding>().0.tried.insert(position);
+        }
+    }
+    Ok(())
 }
 
 /// Has the waiting redactions among some events hide what their senders could redact now.

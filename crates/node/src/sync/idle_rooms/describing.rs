@@ -26,7 +26,6 @@ pub(in crate::sync) fn describe(
     if !room.is_whole()
         || room.require_serving().is_err()
         || !sync.has_recovered(recovered)
-        || wants_content(room)?
         || Claim::of(room, 0)?.waiting > 0
     {
         return Ok(None);
@@ -39,10 +38,12 @@ pub(in crate::sync) fn describe(
     let heads_for_replicas = has_replicas.then(|| answer(true)).transpose()?.map(Box::new);
     let (heads, (servers, onlookers)) = (answer(false)?, Default::default());
     let mut idle = IdleRoom { heads, heads_for_replicas, servers, onlookers };
+    let has_others = has_replicas || !has_only_us(room)?;
     let contacts = sync.machine.lock().contacts().progress();
     if idle.heads.heads.has_more_heads
         || idle.heads.heads.amid_backlog
         || !list_servers(room, contacts, &mut idle)?
+        || (has_others || !idle.servers.is_empty()) && wants_content(room)?
     {
         return Ok(None);
     }
@@ -93,6 +94,11 @@ fn list_servers(
         }
     }
     Ok(true)
+}
+
+fn has_only_us(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let state = room.present().state()?;
+    Ok(room.joined_servers(state).iter().all(|it| *it == room.context.settings.name))
 }
 
 /// Whether the room lacks a content that another server would give us. It never gets those that are hidden from us.

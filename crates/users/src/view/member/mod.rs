@@ -138,8 +138,10 @@ impl<'a> MemberView<'a> {
 
     /// Erases what is redacted, since a resident may lack a redaction or ignore it.
     async fn found(&self, events: Vec<(Pdu, usize)>) -> Result<Vec<Found>> {
-        let erased =
-            self.member.redactions_of(events.iter().map(|it| it.0.clone()).collect()).await?;
+        let erased = self
+            .member
+            .redactions_for_users(events.iter().map(|it| it.0.clone()).collect())
+            .await?;
         let mut found = Vec::new();
         for (pdu, position) in events {
             found.push(match erased.get(&pdu.id()) {
@@ -352,6 +354,9 @@ impl View for MemberView<'_> {
 
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
         let mut event = self.sealed(extent, id).await?;
+        if let Some((event, _)) = &event {
+            self.member.seek_redaction_of(&event.pdu).await?;
+        }
         if self.member.hide_unapproved(event.iter_mut().map(|it| &mut it.0).collect()).await? {
             return Err(unanswered());
         }
@@ -399,7 +404,8 @@ impl View for MemberView<'_> {
         let entries =
             hashes.iter().zip(&wanted).map(|(hash, (_, key))| states.get(hash)?.get(key).cloned());
         let entries = Vec::from_iter(entries);
-        let erased = member.redactions_of(entries.iter().flatten().cloned().collect()).await?;
+        let erased =
+            member.redactions_for_users(entries.iter().flatten().cloned().collect()).await?;
         let erase = |it: Pdu| if erased.contains_key(&it.id()) { it.redacted() } else { it };
         Ok(entries.into_iter().map(|it| it.map(erase)).collect())
     }

@@ -239,7 +239,7 @@ impl Delivery {
             room.context.budget.lock().charge_event(now().time, &self.source, event.origin(), cost);
             if must_wait {
                 room.context.check_budget(sender)?;
-                queue::note_delivery(room, sender);
+                queue::note_delivery(room, sender, event.id());
             }
         }
         if must_wait {
@@ -584,7 +584,7 @@ impl Delivery {
             _ => Entitlement::Member,
         };
         let entry = self.admit_work(room, event, entry)?;
-        queue::note_delivery(room, &entry.sender);
+        queue::note_delivery(room, &entry.sender, event.id());
         ledger::insert_waiting(room, event, entry, claim)
     }
 

@@ -5,7 +5,7 @@
 //! here waits for a budget, since an honest server may have built on any of it. The numbers are
 //! those of the rules in `docs/protocol/present-state.md`.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now;
@@ -40,8 +40,9 @@ pub(super) struct Queue {
     worked_at: Option<Time>,
     rests_until: Time,
     old_questions: TimeShare,
-    /// When each deliverer last left an event waiting, if that was lately.
-    deliverers: HashMap<Account, Time>,
+    /// When each deliverer last left an event waiting, if that was lately, and all that it has offered since
+    /// it was last gone.
+    deliverers: HashMap<Account, (Time, HashSet<EventId>)>,
     /// Far events that wait until the room has caught up. No remote server may prolong that, and the
     /// pull asks for those that the room needs.
     after_catching_up: Vec<EventId>,
@@ -334,7 +335,7 @@ fn resume(
         is_cited(room, id) && entry.is_none_or(|it| !it.must_be_accepted || it.is_acknowledged);
     let mut is_dropped = entry.map_or(Ok(false), |it| is_unwanted(room, event, it, is_cited))?;
     if !is_dropped && (has_turn && room.door.queue.begun.is_some() || needs_turn(room, parents)?) {
-        is_dropped = entry.is_some_and(|it| is_abandoned(room, it));
+        is_dropped = entry.is_some_and(|it| is_abandoned(room, id, it));
         if !(is_dropped || has_turn && work_out(room, parents)?) {
             return Ok(false);
         }
@@ -374,20 +375,30 @@ fn is_unwanted(
 }
 
 /// Says that a server has just left an event waiting, or brought one that needs a turn.
-pub(super) fn note_delivery(room: &mut LiveRoom, sender: &Sender) {
+pub(super) fn note_delivery(room: &mut LiveRoom, sender: &Sender, id: EventId) {
     let (account, deliverers) = (room.context.account_of(sender), &mut room.door.queue.deliverers);
-    if deliverers.insert(account, now().time).is_none() {
-        deliverers.retain(|_, at| now().since(*at) < TIMERS.admission.deliverer_gone);
+    if deliverers.get(&account).is_none_or(|it| is_gone(it.0)) {
+        deliverers.retain(|_, it| !is_gone(it.0));
     }
+    let (last, offered) = deliverers.entry(account).or_default();
+    if offered.len() > 2 * room.room.waiting_len() {
+        offered.retain(|it| room.room.is_waiting(it));
+    }
+    *last = now().time;
+    offered.insert(id);
+}
+
+fn is_gone(last_delivery: Time) -> bool {
+    now().since(last_delivery) >= TIMERS.admission.deliverer_gone
 }
 
 /// Whether an event that turns out to be far is dropped, since no limit has counted its work and its
-/// deliverer has gone. A second of sending could otherwise leave hours of work.
-fn is_abandoned(room: &LiveRoom, entry: &Entry) -> bool {
+/// deliverer has been gone since. A second of sending could otherwise leave hours of work.
+fn is_abandoned(room: &LiveRoom, id: &EventId, entry: &Entry) -> bool {
     let last = room.door.queue.deliverers.get(&room.context.account_of(&entry.sender));
     entry.is_unmeasured
         && !entry.is_acknowledged
-        && last.is_none_or(|&at| now().since(at) >= TIMERS.admission.deliverer_gone)
+        && last.is_none_or(|(at, offered)| is_gone(*at) || !offered.contains(id))
 }
 
 /// Whether a waiting or a parked event cites this one. Until the parked ones are read, one may.
