@@ -81,4 +81,23 @@ def undone_join_gives_no_old_present_while_it_is_made_anew():
     require(not reply, f"it gives its old state as the present, with caught_up: {reply and reply.json['caught_up']}")
 
 
-run([stand_in_keeps_its_second_disk_while_a_user_joins_again, undone_join_gives_no_old_present_while_it_is_made_anew])
+@must_hold
+def stand_in_stays_one_after_a_join_without_until():
+    """The user of a server that was meant to be a member leaves, and joins again without `until`, as every Matrix client does.
+    Nobody has asked for `until: resident`, so when cut off it must still acknowledge nothing. In the control the user stays."""
+    room = Room()
+    server = stand_in_of(room)
+    with set_up():
+        if not CONTROL:
+            require_alike(room.residents, room.id, server.set_membership(room.id, server.user, "leave"))
+            time.sleep(3)
+        require(within(40, lambda: join_as(server, room.id, server.user, room.others, None).status == 200), "it cannot join again")
+        require_alike(room.residents, room.id, server.say(room.id))
+        room.links.cut_off(server)
+        time.sleep(1)
+    sent = try_send(server, room.id, {"body": "hello"}, txn_id="a")
+    require(sent.status != 200, "it acknowledges a message that only its own disk has")
+
+
+run([stand_in_stays_one_after_a_join_without_until,
+     stand_in_keeps_its_second_disk_while_a_user_joins_again, undone_join_gives_no_old_present_while_it_is_made_anew])

@@ -30,6 +30,8 @@ pub(super) struct Circumstances {
     pub may_use_notaries: bool,
     /// Whether this server holds the room already, by choice.
     pub is_resident: bool,
+    /// Whether the join that this one replaces was meant to make a member.
+    pub was_meant_as_member: bool,
 }
 
 impl Goal {
@@ -45,7 +47,9 @@ impl Goal {
             Residence::OnRequest if !it.is_resident => wish.unwrap_or(Stage::Verified),
             _ => wish.unwrap_or(Stage::Resident),
         };
-        let mut goal = Self { until, is_until_open: wish.is_none(), stands_in_for_member: false };
+        let stands_in_for_member =
+            it.was_meant_as_member && until == Stage::Resident && wish != Some(until);
+        let mut goal = Self { until, is_until_open: wish.is_none(), stands_in_for_member };
         if !it.is_vouched {
             goal.reside_unasked();
         }
@@ -99,6 +103,8 @@ mod tests {
             (Some(WholeState), vouched, WholeState, true),
             (Some(Resident), vouched, Resident, false),
             (None, Circumstances { is_resident: true, ..vouched }, Resident, false),
+            (None, Circumstances { was_meant_as_member: true, ..small }, Resident, true),
+            (Some(Resident), Circumstances { was_meant_as_member: true, ..small }, Resident, false),
         ];
         for (row, (wish, circumstances, until, is_member)) in table.into_iter().enumerate() {
             let mut goal = Goal::new(wish, circumstances);

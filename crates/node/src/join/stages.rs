@@ -214,6 +214,7 @@ impl NewJoin {
     fn goal(&self, joins: &Joins, status: &JoinStatus) -> Goal {
         let settings = &joins.rooms.context().settings.witnesses;
         let earlier = self.earlier.as_ref().and_then(|it| it.read(|it| it.goal));
+        let was_meant_as_member = earlier.is_some_and(Goal::is_meant_as_member);
         let circumstances = Circumstances {
             entries: status.entries,
             is_vouched: !status.witnesses.is_empty(),
@@ -221,7 +222,8 @@ impl NewJoin {
             may_use_notaries: settings.use_room_notaries
                 && status.entries >= settings.notaries_from_entries,
             is_resident: joins.rooms.get(&status.room_id).is_some_and(|it| it.is_whole())
-                && !earlier.is_some_and(Goal::is_meant_as_member),
+                && !was_meant_as_member,
+            was_meant_as_member,
         };
         Goal::new(self.request.until, circumstances)
     }

@@ -27,7 +27,7 @@ use roomstate_protocol::witness::Age;
 use roomstate_protocol::{Random, Time};
 use roomstate_store::Database;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::bans::Restrictions;
 use super::entries::Row;
@@ -35,7 +35,7 @@ use super::redactions::Reaches;
 use super::residents::Miss;
 use super::resting::Rest;
 use super::unmerged::LastUpdate;
-use super::{Inner, Member, TIMERS, View, removal, timeline};
+use super::{Inner, Member, TIMERS, View, evasions, removal, timeline};
 use crate::witness::Inquiry;
 
 /// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
@@ -501,10 +501,17 @@ async fn try_to_take(
         member.hide_backdated(&finding.at, finding.state_hash, frame).await?;
     }
     let reaches = member.reaches_in(&finding.at, finding.state_hash, frame, FrameAge::New).await?;
+    let removals = Box::pin(member.removals_that_pass(&finding.at, finding.state_hash, frame));
+    let removals = timeout(TIMERS.feed.member_hedge, removals).await.ok().and_then(Result::ok);
+    let levels =
+        frame.events.iter().map(|it| &it.pdu).filter(|it| Some(it.id()) == frame.power_levels);
+    let restrictions = removals.into_iter().flatten().chain(levels.cloned()).collect();
     let events = frame.events.len();
     let signers = signers_of(&checked.signatures);
     let take = move |member: &Inner, database: &mut Database, view: &mut View| {
-        take(member, database, view, checked, &reaches)
+        let restrictions = evasions::not_yet_merged(member, database, restrictions)?;
+        let Some(age) = take(member, database, view, checked, &reaches)? else { return Ok(None) };
+        evasions::hide_newest(member, database, view, restrictions).map(|()| Some(age))
     };
     let age = member.write(take).await?;
     tracing::debug!(%feeder, events, ?age, "an update has been checked");

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::paging::Wanted;
 use super::redactions::{Reaches, obey};
+use super::undone_kicks::kicked_user;
 use super::{Inner, Member, MemberError, TIMERS};
 use crate::rooms::{Levels, membership_of};
 
@@ -136,23 +137,34 @@ impl Member {
         .await
     }
 
-    /// By their users, the bans among a frame's events that the state's power levels allow.
-    pub(super) async fn bans_that_pass(
+    /// The bans and kicks that a frame shows, that the state's power levels allow, and that it does not end.
+    pub(super) async fn removals_that_pass(
         &self,
         at: &At,
         state_hash: Hash,
         frame: &Frame,
-    ) -> Result<Vec<(String, EventId)>, MemberError> {
-        let events = frame.events.iter().map(|it| &it.pdu);
-        let mut passing = Vec::new();
-        for ban in Vec::from_iter(events.filter(|it| membership_of(it).as_deref() == Some("ban"))) {
-            let (current, user) =
-                (self.power_levels_of(at, state_hash, frame).await?, ban.state_key());
-            let levels = Levels { levels: current.as_ref(), create: &self.create };
-            let user = user.filter(|user| levels.lets_ban(ban.sender(), user));
-            passing.extend(user.map(|user| (user.into(), ban.id())));
+    ) -> Result<Vec<Pdu>, MemberError> {
+        let mut removals = Vec::<Pdu>::new();
+        for SealedEvent { pdu, .. } in frame.events.iter().filter(|it| it.is_shown) {
+            if kicked_user(pdu).is_some() {
+                removals.push(pdu.clone());
+            } else if !removals.is_empty() && membership_of(pdu).as_deref() == Some("join") {
+                let may_follow =
+                    |it: &Pdu| pdu.auth_events().iter().any(|id| !it.auth_events().contains(id));
+                removals.retain(|it| it.state_key() != pdu.state_key() || !may_follow(it));
+            }
         }
-        Ok(passing)
+        if !removals.is_empty() {
+            let current = self.power_levels_of(at, state_hash, frame).await?;
+            let levels = Levels { levels: current.as_ref(), create: &self.create };
+            removals.retain(|it| match (it.sender(), it.state_key().unwrap_or_default()) {
+                (by, user) if membership_of(it).as_deref() == Some("ban") => {
+                    levels.lets_ban(by, user)
+                }
+                (by, user) => levels.lets_kick(by, user),
+            });
+        }
+        Ok(removals)
     }
 
     /// A page proves nothing about the senders of its state events. This has those of banned users judged as

@@ -153,7 +153,7 @@ async fn best_last_page(member: &Member, last_readable: &[Vec<EventId>]) -> Opti
     let (mut pages, mut untried) = (Vec::new(), last_readable.to_vec());
     for tried in 1..=TRIES {
         for last in std::mem::take(&mut untried) {
-            match last_page(member, &At::heads(last.clone())).await {
+            match last_page(member, last.iter().copied().collect()).await {
                 Some(page) => pages.push(page),
                 None => untried.push(last),
             }
@@ -163,26 +163,23 @@ async fn best_last_page(member: &Member, last_readable: &[Vec<EventId>]) -> Opti
         }
         sleep(TIMERS.feed.member_gap).await;
     }
-    let all = if pages.len() > 1 { page_of_all(member, &pages).await } else { pages.pop() };
+    let heads = pages.iter().flat_map(|it| ids_of(&it.heads)).collect();
+    let all = if pages.len() > 1 { last_page(member, heads).await } else { pages.pop() };
     match all {
         Some(page) => Some(LastPage { covers_all: untried.is_empty(), ..page }),
         None => pages.into_iter().max_by_key(|it| it.frame.events.len()),
     }
 }
 
-async fn page_of_all(member: &Member, pages: &[LastPage]) -> Option<LastPage> {
-    let mut newest = BTreeSet::new();
-    for heads in pages.iter().map(|page| ids_of(&page.heads)) {
-        let before = Vec::from_iter(newest.iter().copied());
-        let covered = member.ancestors_among(&heads, &before).await.ok()?;
-        let new = Vec::from_iter(heads.into_iter().filter(|id| !covered.contains(id)));
-        newest = &newest - &member.ancestors_among(&before, &new).await.ok()?;
-        newest.extend(new);
+async fn last_page(member: &Member, mut named: BTreeSet<EventId>) -> Option<LastPage> {
+    // Resolving an earlier leave with its descendant could give a state that the room has never had.
+    for id in named.clone() {
+        let others = Vec::from_iter(named.iter().copied().filter(|it| *it != id));
+        if named.contains(&id) {
+            named = &named - &member.ancestors_among(&others, &[id]).await.ok()?;
+        }
     }
-    last_page(member, &At::heads(newest)).await
-}
-
-async fn last_page(member: &Member, at: &At) -> Option<LastPage> {
+    let at = &At::heads(named);
     let anchor = member.ask_witnesses(at).await.ok()?;
     let Claim::Resolution { parents, roots } = anchor.claim else { return None };
     let (held, state_hash) = (&member.view.borrow().progress.head_ids(), roots.state);

@@ -3,27 +3,31 @@
 //! A message may come before the ban, kick or mute that it evades, or while that is shown and not merged. And
 //! only the witnesses can judge a redaction that may evade a kick.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::time::Duration;
 
-use roomstate_certificate::frame::{SealedEvent, is_message};
+use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::now;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
-use super::entries::{Entry, entry_at, entry_of, store};
+use super::entries::{Entry, entry_of, position_of, store};
+use super::evasions::{self, Search};
 use super::progress::{Progress, SECOND_LOOKS};
 use super::redactions::{self, Reaches};
 use super::suspects::{self, Reason};
+use super::undone_kicks::kicked_user;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
-use crate::rooms::Levels;
 
 /// How many entries are read at once. All rooms wait meanwhile.
 const READ_AT_ONCE: u64 = 1024;
 /// Any moderator can have the timeline searched, so a pause follows that is this many times as long.
 const REST_AFTER_LOOK: u32 = 10;
+/// So many of the newest hidden messages can come late.
+const MOST_EVADERS: usize = 1024;
 
 /// Looks whenever the list or the heads have changed.
 pub(super) async fn keep_looking(member: &Member) {
@@ -34,37 +38,40 @@ pub(super) async fn keep_looking(member: &Member) {
             (progress.ending.is_none() && present != last).then_some(())
         };
         member.until(is_due).await;
-        let began = now().time;
-        last = Box::pin(member.look_again()).await.ok();
+        let mut took = Duration::ZERO;
+        last = Box::pin(member.look_again(&mut took)).await.ok();
         let least = if last.is_some() { Duration::ZERO } else { TIMERS.feed.member_gap };
-        sleep((now().since(began) * REST_AFTER_LOOK).clamp(least, TIMERS.feed.member_patience))
-            .await;
+        sleep((took * REST_AFTER_LOOK).clamp(least, TIMERS.feed.member_patience)).await;
     }
 }
 
 impl Member {
-    /// Returns the list's version and the heads, as they were at the start.
-    async fn look_again(&self) -> Result<(u64, Vec<EventId>), MemberError> {
+    /// Returns the list's version and the heads, as they were at the start. Notes how long the search `took`.
+    async fn look_again(&self, took: &mut Duration) -> Result<(u64, Vec<EventId>), MemberError> {
         let (listed, view) = self.read(read_list).await?;
         let (progress, mut asked, mut restrictions) = (&view.progress, HashMap::new(), Vec::new());
         let is_merged =
             |(reason, entry): &(Reason, Entry)| *reason == Reason::Restricts && !entry.is_unmerged;
         let (has_restriction, mut waits) = (listed.iter().any(is_merged), false);
+        let mut evaders = Vec::new();
         for (reason, Entry { event, is_unmerged, .. }) in listed {
             match reason {
                 Reason::Restricts if is_unmerged => waits = true,
                 Reason::Restricts => restrictions.push(event.pdu),
-                Reason::Withheld if progress.unmerged_bans.contains_key(event.pdu.sender()) => {
+                Reason::Withheld | Reason::Hidden
+                    if progress.unmerged_bans.contains_key(event.pdu.sender()) =>
+                {
                     waits = true
                 }
-                Reason::Hidden if !has_restriction => {}
+                Reason::Evaded { .. } => evaders.extend(has_restriction.then_some((reason, event))),
                 _ => _ = asked.insert(event.pdu.id(), (reason, event)),
             }
         }
-        for event in self.evading(progress, &restrictions).await? {
+        for event in self.evading(progress, restrictions.clone(), took).await? {
             asked.entry(event.pdu.id()).or_insert((Reason::Hidden, event));
         }
         let mut asked = Vec::from_iter(asked.into_values());
+        asked.extend(self.allowed_again(progress, evaders).await?);
         asked.sort_by_key(|(_, it)| (it.record.height, it.pdu.id()));
         let events = asked.iter_mut().map(|(_, event)| event).collect();
         let mut reaches = self.have_judged(&progress.head_ids(), events).await?;
@@ -88,70 +95,53 @@ impl Member {
         Ok((seen.unwrap_or_default(), progress.head_ids()))
     }
 
-    /// The shown messages that one of the `restrictions` forbids, and is not seen to descend from.
+    /// The shown messages that one of the `restrictions` forbids, and is not seen to descend from. Those that
+    /// surely evade one in force are hidden without the witnesses.
     async fn evading(
         &self,
         progress: &Progress,
-        restrictions: &[Pdu],
+        mut restrictions: Vec<Pdu>,
+        took: &mut Duration,
     ) -> Result<Vec<SealedEvent>, MemberError> {
-        let (mut parents, mut forbidden) =
-            (HashMap::new(), vec![BTreeSet::new(); restrictions.len()]);
-        let forbids = |restriction: &Pdu, message: &Pdu| match restriction.state_key() {
-            Some("") => {
-                let levels = Levels { levels: Some(restriction), create: &self.create };
-                progress.power_levels == Some(restriction.id())
-                    && !message.auth_events().contains(&restriction.id())
-                    && !levels.lets_send(message.sender(), message.event_type())
-            }
-            user => user == Some(message.sender()),
-        };
+        restrictions
+            .retain(|it| kicked_user(it).is_some() || Some(it.id()) == progress.power_levels);
         let end = if restrictions.is_empty() { 0 } else { progress.timeline.next };
+        let (began, mut search) = (now().time, Search::new(restrictions.clone()));
         for start in (progress.timeline.first..end).step_by(READ_AT_ONCE as usize) {
-            let read = move |member: &Inner, database: &mut Database, _: &View| {
-                (start..end.min(start + READ_AT_ONCE))
-                    .map(|it| entry_at(member, database, it))
-                    .collect()
-            };
-            let entries: Vec<_> = self.read(read).await?;
-            for SealedEvent { pdu, is_shown, .. } in
-                entries.into_iter().flatten().map(|it| it.event)
-            {
-                parents.insert(pdu.id(), pdu.prev_events().to_vec());
-                for (restriction, ids) in restrictions.iter().zip(&mut forbidden) {
-                    ids.extend(
-                        (is_shown && is_message(&pdu) && forbids(restriction, &pdu))
-                            .then(|| pdu.id()),
-                    );
-                }
-            }
+            let positions = start..end.min(start + READ_AT_ONCE);
+            search =
+                self.read(|member, database, _| search.read(member, database, positions)).await?;
         }
-        let tips = Vec::from_iter(restrictions.iter().map(Pdu::id));
-        let sift = move || {
-            let evading = tips.into_iter().zip(forbidden);
-            BTreeSet::from_iter(
-                evading.flat_map(|(tip, ids)| without_ancestors(ids, tip, &parents)),
-            )
-        };
-        let ids = crate::blocking::spawn(sift).await.map_err(|_| MemberError::Stopping)?;
-        let read = move |member: &Inner, database: &mut Database, _: &View| {
+        let found =
+            crate::blocking::spawn(|| search.finish()).await.map_err(|_| MemberError::Stopping)?;
+        *took = now().since(began);
+        let (mut ids, mut sure) = (BTreeSet::new(), BTreeSet::new());
+        for (it, restriction) in found.into_iter().zip(restrictions) {
+            if it.are_sure
+                && !it.messages.is_empty()
+                && self.is_in_force(progress, &restriction).await
+            {
+                sure.extend(&it.messages);
+            }
+            ids.extend(it.messages);
+        }
+        let hide = move |member: &Inner, database: &mut Database, view: &mut View| {
+            evasions::hide(member, database, view, sure)?;
             ids.iter().map(|id| entry_of(member, database, id)).collect()
         };
-        let entries: Vec<_> = self.read(read).await?;
+        let entries: Vec<_> = self.write(hide).await?;
         Ok(entries.into_iter().flatten().map(|(_, entry)| entry.event).collect())
     }
-}
 
-fn without_ancestors(
-    mut ids: BTreeSet<EventId>,
-    of: EventId,
-    parents: &HashMap<EventId, Vec<EventId>>,
-) -> BTreeSet<EventId> {
-    let (mut unvisited, mut seen) = (vec![of], HashSet::new());
-    while let Some(id) = unvisited.pop().filter(|_| !ids.is_empty()) {
-        ids.remove(&id);
-        unvisited.extend(parents.get(&id).into_iter().flatten().filter(|it| seen.insert(**it)));
+    async fn is_in_force(&self, progress: &Progress, restriction: &Pdu) -> bool {
+        let (Some(user), Ok(state_hash)) = (kicked_user(restriction), progress.parsed_state_hash())
+        else {
+            return Some(restriction.id()) == progress.power_levels;
+        };
+        let key = (restriction.event_type().into(), user.into());
+        let entries = self.proven_entries(&progress.at(), state_hash, &[key]).await;
+        entries.is_ok_and(|all| all.iter().any(|it| it.id() == restriction.id()))
     }
-    ids
 }
 
 /// The listed events. Those that have left the timeline leave the list.
@@ -160,9 +150,16 @@ fn read_list(
     database: &mut Database,
     view: &View,
 ) -> io::Result<(Vec<(Reason, Entry)>, View)> {
-    let mut listed = Vec::new();
+    let (mut all, mut listed, mut evaders) = (Vec::new(), Vec::new(), 0);
     for (id, reason) in suspects::all(member, database)? {
-        match entry_of(member, database, &id)? {
+        all.push((Reverse(position_of(member, database, &id)?), id, reason));
+    }
+    all.sort_unstable_by_key(|it| it.0);
+    for (_, id, reason) in all {
+        let is_evader = matches!(reason, Reason::Evaded { .. });
+        evaders += usize::from(is_evader);
+        let is_kept = !is_evader || evaders <= MOST_EVADERS;
+        match is_kept.then(|| entry_of(member, database, &id)).transpose()?.flatten() {
             Some((_, entry)) => listed.push((reason, entry)),
             None => database.delete(SECOND_LOOKS, &member.tables.key(id.as_bytes()))?,
         }
@@ -180,12 +177,20 @@ fn apply(
 ) -> io::Result<()> {
     let Some((position, mut entry)) = entry_of(member, database, &pdu.id())? else { return Ok(()) };
     let was_shown = std::mem::replace(&mut entry.event.is_shown, *is_shown);
-    match is_shown {
+    let was_ever_shown = matches!(reason, Reason::Hidden | Reason::Evaded { was_shown: true, .. });
+    match *is_shown || pdu.redacts().is_some() {
         true => database.delete(SECOND_LOOKS, &member.tables.key(pdu.id().as_bytes()))?,
-        false => suspects::store(member, database, &pdu.id(), Reason::Hidden)?,
+        false => suspects::store(
+            member,
+            database,
+            &pdu.id(),
+            Reason::evaded(member, pdu, was_ever_shown),
+        )?,
     }
-    // Clients have passed its position.
-    if matches!(reason, Reason::Withheld | Reason::MayEvadeKick) && *is_shown && !was_shown {
+    // Clients have passed its position. If only some of them lack it, all are told `limited`.
+    if *is_shown && !was_shown && was_ever_shown {
+        view.progress.timeline.skip();
+    } else if *is_shown && !was_shown {
         let again = Entry { anchor: view.progress.timeline.next, is_repeat: true, ..entry };
         return timeline::push(member, database, view, [again], reaches);
     }

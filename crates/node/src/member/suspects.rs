@@ -3,10 +3,11 @@
 use std::io;
 
 use roomstate_certificate::frame::{SealedEvent, is_message};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
+use super::entries::position_of;
 use super::progress::SECOND_LOOKS;
 use super::redactions::Reaches;
 use super::undone_kicks::kicked_user;
@@ -21,8 +22,25 @@ pub(super) enum Reason {
     MayEvadeKick,
     /// It has not been shown, since an unmerged ban of its sender has been.
     Withheld,
-    /// A second look has hidden it, and a later restriction may undo that.
+    /// It was shown, and is hidden until the witnesses have judged it.
     Hidden,
+    /// It evades a restriction, which may yet lose. That is a removal, or the power levels `mute`.
+    Evaded { mute: Option<EventId>, was_shown: bool },
+}
+
+impl Reason {
+    pub fn evaded(member: &Inner, message: &Pdu, was_shown: bool) -> Self {
+        let levels = member.known_entry("m.room.power_levels", "");
+        let mute = levels.filter(|it| member.forbids(it, message)).map(|it| it.id());
+        Self::Evaded { mute, was_shown }
+    }
+}
+
+impl View {
+    /// Gives the list a version that it has not had.
+    pub(super) fn note_suspect(&mut self) {
+        self.second_looks = Some(rand::random());
+    }
 }
 
 /// Lists an event that enters the timeline, if there is a reason. That may hide it.
@@ -43,10 +61,16 @@ pub(super) fn note(
             Reason::MayEvadeKick
         } else if record.accepted && (sets_levels || kicked_user(pdu).is_some()) {
             Reason::Restricts
+        } else if !*is_shown && record.accepted && is_message(pdu) && pdu.redacts().is_none() {
+            // One with a position has been shown before it was merged.
+            return match position_of(member, database, &pdu.id())? {
+                Some(_) => Ok(()),
+                None => store(member, database, &pdu.id(), Reason::evaded(member, pdu, false)),
+            };
         } else {
             return Ok(());
         };
-    view.second_looks = Some(view.progress.timeline.next + 1);
+    view.note_suspect();
     store(member, database, &pdu.id(), reason)
 }
 

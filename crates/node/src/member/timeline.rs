@@ -11,7 +11,7 @@ use roomstate_store::Database;
 
 use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent};
-use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE};
+use super::progress::{ANCHORS, POSITIONS, Progress, SECOND_LOOKS, TIMELINE};
 use super::redactions::Reaches;
 use super::{Inner, Member, MemberError, View, forgotten, redactions, suspects, transactions};
 use crate::policy_server::is_policy_entry;
@@ -291,8 +291,11 @@ pub(super) fn prune(
             // One event that is dated far ahead must not put all later ones in doubt.
             let sent_ms = event.pdu.origin_server_ts().min(now_ms());
             extent.forgotten_until_ms = extent.forgotten_until_ms.max(sent_ms);
-            // The frame that merges it brings it a second time, and with it the way to its ancestors.
             let id = event.pdu.id();
+            if !event.is_shown {
+                database.delete(SECOND_LOOKS, &member.tables.key(id.as_bytes()))?;
+            }
+            // The frame that merges it brings it a second time, and with it the way to its ancestors.
             if !is_unmerged && position_of(member, database, &id)? == Some(extent.first) {
                 database.delete(POSITIONS, &member.tables.key(id.as_bytes()))?;
                 forgotten::note(member, database, extent, (id, sent_ms))?;

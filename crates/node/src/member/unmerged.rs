@@ -16,11 +16,11 @@ use roomstate_store::Database;
 
 use super::entries::Row;
 use super::residents::Miss;
-use super::{Inner, Member, View, timeline};
+use super::{Inner, Member, View, evasions, timeline};
 
 /// The most messages of unmerged events that wait for the member to take their heads.
 const MOST_WAITING: usize = 4;
-/// So many unmerged bans hold their users' messages back. Further ones hide those once they are merged.
+/// So many unmerged removals hold their users' messages back. Further ones hide those once they are merged.
 const MOST_BANS: usize = 256;
 
 /// The heads of a feed's last update, and the unmerged events that are judged against them.
@@ -102,20 +102,23 @@ impl Member {
         let joined_ms = self.view.borrow().progress.joined_ms;
         frame.events.retain(|event| event.pdu.origin_server_ts() >= joined_ms);
         let reaches = self.reaches_in(&at, state_hash, &frame, Age::Unmerged).await?;
-        let bans = self.bans_that_pass(&at, state_hash, &frame).await?;
+        let removals = self.removals_that_pass(&at, state_hash, &frame).await?;
         let append = move |member: &Inner, database: &mut Database, view: &mut View| {
             // Another feed may have brought a ban since.
             if view.progress.at() != at || view.progress.ending.is_some() {
                 return Ok(false);
             }
+            let removals = evasions::not_yet_merged(member, database, removals)?;
             timeline::append_unmerged(member, database, view, frame.events, &reaches)?;
-            for (user, ban) in bans {
+            for removal in &removals {
                 if view.progress.unmerged_bans.len() < MOST_BANS
-                    && Row::of(member, database, &ban)?.is_some_and(|it| it.is_unmerged())
+                    && Row::of(member, database, &removal.id())?.is_some()
                 {
-                    view.progress.unmerged_bans.insert(user, ban);
+                    let user = removal.state_key().unwrap_or_default().into();
+                    view.progress.unmerged_bans.insert(user, removal.id());
                 }
             }
+            evasions::hide_newest(member, database, view, removals)?;
             Ok(true)
         };
         Ok((self.write(append).await?, took))
