@@ -221,6 +221,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [Forgetting a join was confirmed without a copy](bugs/forgetting-a-join-was-confirmed-without-a-copy.md).
 - [One of a room's notaries alone could mislead a member](bugs/one-notary-s-word-decides.md).
+- [A kicked member told an invited user that it had left](bugs/a-removed-member-merged-a-leave-with-its-descendant.md).
+- [A server that stood in for a member stopped needing a second disk when its user joined again](bugs/a-stand-in-stopped-being-one-after-a-new-join.md).
+- [A member never gave a message whose ban had lost](bugs/a-member-never-gave-a-message-whose-ban-had-lost.md).
 - [A member that joined just after a backlog was stale for 40 seconds](bugs/a-join-amid-a-backlog-stayed-unmerged.md).
 - [While a user joined again, its server forgot the join that was in force](bugs/a-new-join-hid-the-record-of-the-one-in-force.md).
 - [The status lacked a membership that was suspended for want of witnesses](bugs/the-status-lacked-suspended-memberships.md).

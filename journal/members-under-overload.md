@@ -91,3 +91,16 @@ Its members took 2,426 large recent pages. A page is as large as it can be, howe
 | Confirm empty pages late, and many at once | It saves 15% at most, and lets a lying feeder hold a message back for as long. |
 | Witnesses sign where a gap ends, once for each feeder | This alone makes the load follow the feeders. It needs a new signed statement, and a gap that stays open has each member's own old heads, which no feeder's question covers. |
 | Witnesses list the events at which a gap meets older history, once for each gap | A backlog would take one question in place of 45, on the same trust. It needs a new answer, and the old one beside it for long lists. We would build this next. |
+
+## Looking for the loss on one machine
+
+Three storms with `--until verified --duration 90` were pinned to four cores of a machine with a load of 40 to 110, on development builds.
+
+| Residents | Newcomers | `--room-scale` | Seed | Messages lacking at the end | Slowest message |
+|---|---|---|---|---|---|
+| 24 | 200 | 0.02 | 1 | 0 | 91 s |
+| 16 | 130, a quarter on default settings | 0.1 | 3 | 0 | 47 s at p99 |
+| 24 | 400 | 0.1 | 2 | 29,184 | never |
+
+The last run shows nothing about members. The storm's proxies ran out of descriptors and dropped 9,775 connections, and the last resident merged after 240 seconds. No run had a wrong answer or a lost event.
+So delay under overload repeats, and a lasting loss did not. The scenario `members-keep-up-with-a-heal-on-too-few-cores` is a small such storm.

@@ -7,12 +7,15 @@
 **Cause.** A member judged each message once, by the heads that it had then.
 
 **Fix.** Once a ban, a kick or power levels are merged, `member/second_look.rs` searches the timeline for messages that they forbid and do not descend from. The witnesses
-judge those in the background, and the result is stored. Each later restriction has the hidden ones judged again. A message whose sender has an unmerged ban is held back,
-and is given late if the ban loses.
+judge those in the background, and the result is stored. A message whose sender has an unmerged ban or kick is held back, and is given late if that loses.
+
+That left a window, in which the promise check failed about half of its mixed runs: the witnesses could be busy, and a slow answer earned the search a rest of up to ten seconds. So `member/evasions.rs` hides what
+the timeline itself shows to be no ancestor. It searches the newest 512 entries in the transaction that stores the restriction, and the rest before the witnesses are asked. They can overrule it, and clients are then told `limited`.
 
 **Test.** `clients::members::a_member_hides_a_stored_message_once_it_turns_out_to_evade_a_ban_a_kick_or_a_mute`. The scenarios
+`member-never-shows-a-restriction-beside-a-message-that-evades-it`, `member-hides-an-evading-message-while-its-witnesses-are-busy`,
 `member-hides-a-message-that-came-before-the-ban-it-evades` and `member-hides-a-message-after-an-unmerged-ban` in `tools/known-issues`.
 
-**Cost.** A pass over the timeline for each batch of restrictions. Until the witnesses have answered, a new reader still gets the message.
+**Cost.** A pass over the timeline for each batch of restrictions. While a gap since the join is open, the way to a message may lie in it, and only the witnesses can hide that message.
 
 **Tried first.** [Judging at each read](../clients-on-members.md#messages-that-evade-a-ban) made reads wait for witnesses.

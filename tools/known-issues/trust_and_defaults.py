@@ -27,7 +27,6 @@ from lib.scenarios import (
     CONTROL,
     FOLDER,
     Background,
-    SetUpFailed,
     eventually,
     must_hold,
     require,
@@ -235,6 +234,7 @@ def member_hides_a_message_that_came_before_the_ban_it_evades(has_busy_witnesses
     eventually(15, lambda: require(not timeline_has(member, room.id, "evasion"), "a new reader of the member's timeline gets the message"))
 
 
+@must_hold
 def member_hides_an_evading_message_while_its_witnesses_are_busy():
     """The same while the witnesses judge no message. In the control they do."""
     member_hides_a_message_that_came_before_the_ban_it_evades(not CONTROL)
@@ -300,6 +300,7 @@ def partition_does_not_make_a_true_join_lost():
     require(sent.status in (200, 429, 503), f"after {time.monotonic() - began:.0f} s a message gets {sent}")
 
 
+@must_hold
 def backdated_events_do_not_empty_a_member_s_timeline():
     """A user sends 2,500 backdated messages, which cite 47,500 events from before a member's join. A reader that has paused
     meanwhile must still get the message that came next. In the control they cite none."""
@@ -311,11 +312,7 @@ def backdated_events_do_not_empty_a_member_s_timeline():
             lines.append(canonical(event := troll.event(room.id, "m.room.message", {}, [last], auth, depth=50 + number)))
             old.append(last := event_id(event))
         post_everywhere(room, lines)
-    try:
         member = room.let_in()
-    except SetUpFailed as failure:  # The open bug: now and then the new member stays stale.
-        require(False, str(failure))
-    with set_up():
         reader = Reader(member, room.id)
         room.await_shown(member, said := room.admin.say(room.id))
     events, last = [], said
