@@ -6,7 +6,7 @@ from lib.scenarios import CONTROL, FOLDER, program, require, run, spawn, within
 
 
 def members_keep_up_with_a_heal_on_too_few_cores():
-    """A storm of 72 servers, with a partition and faults, shares one core. No timeline may lack a message, and messages must reach
+    """A storm of 40 servers, with a partition and faults, shares one core. No timeline may lack a message, and messages must reach
     the members within ten seconds. The control is calm, and has all cores."""
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, cores if CONTROL else {max(cores)})
