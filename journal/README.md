@@ -221,6 +221,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [Forgetting a join was confirmed without a copy](bugs/forgetting-a-join-was-confirmed-without-a-copy.md).
 - [One of a room's notaries alone could mislead a member](bugs/one-notary-s-word-decides.md).
+- [A member's pages showed a message that evaded the first of two bans](bugs/a-member-s-pages-showed-what-evaded-the-first-of-two-bans.md).
 - [A kicked member told an invited user that it had left](bugs/a-removed-member-merged-a-leave-with-its-descendant.md).
 - [A server that stood in for a member stopped needing a second disk when its user joined again](bugs/a-stand-in-stopped-being-one-after-a-new-join.md).
 - [A member never gave a message whose ban had lost](bugs/a-member-never-gave-a-message-whose-ban-had-lost.md).

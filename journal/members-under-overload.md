@@ -104,3 +104,15 @@ Three storms with `--until verified --duration 90` were pinned to four cores of 
 
 The last run shows nothing about members. The storm's proxies ran out of descriptors and dropped 9,775 connections, and the last resident merged after 240 seconds. No run had a wrong answer or a lost event.
 So delay under overload repeats, and a lasting loss did not. The scenario `members-keep-up-with-a-heal-on-too-few-cores` is a small such storm.
+
+## Bans that a long partition lost
+
+In one run of the full room, all 139 bans of a partition lost the merge. We repeated that at a small scale, and had Synapse judge the export through `tools/synapse/judge.py`.
+
+| Events | The moderators' promotion | Bans kept by roomstate | By Synapse |
+|---|---|---|---|
+| 2,366 | wins | 139 | 139 |
+| 11,253 | wins | 139 | 139 |
+| 2,367 | loses to later power levels that do not descend from it | 0 | 0 |
+
+The states had the same sizes too. So a promotion that loses takes its bans along in Matrix's own resolution. The full room's run itself was not judged.

@@ -912,6 +912,7 @@ def member_s_local_api_denies_an_event_that_nobody_has():
     require(reply.status not in BUSY, f"after 20 s without any fault it still gets {reply}")
 
 
+@must_hold
 def member_s_pages_hide_what_has_evaded_the_first_of_two_bans():
     """A banned user writes on during a cut, until a moderator on its own side bans it too. In the control that one does not."""
     with set_up():

@@ -321,7 +321,7 @@ fn reach_of(
 
 /// For each of some messages, whether it precedes the loss of the right that `entry` takes from it.
 /// That is the first of the memberships or power levels up to `entry` that all take it. A later one
-/// descends from whatever was merged meanwhile, backdated or not. It must also precede each kick that
+/// descends from whatever was merged meanwhile, backdated or not. It must also precede each kick or ban that
 /// those memberships have passed over.
 ///
 /// A member needs equal answers from its witnesses, so the order of arrival must not count.
@@ -342,7 +342,8 @@ pub(crate) fn precede_first_loss(
     };
     let pairs = messages.iter().zip(losses).map(|(&it, loss)| [it, loss.unwrap_or(entry)]);
     let mut pairs = Vec::from_iter(pairs);
-    for kick in room.present().kicks_passed_over(entry)? {
+    let bans = room.present().bans_passed_over(entry)?;
+    for kick in room.present().kicks_passed_over(entry)?.into_iter().chain(bans) {
         pairs.extend(messages.iter().map(|&it| [it, kick]));
     }
     let answers = room.precede(&pairs);

@@ -142,7 +142,7 @@ impl Present<'_> {
     }
 
     /// The same for bans, which give way to a concurrent ban.
-    fn bans_passed_over(&mut self, entry: Position) -> Result<Vec<Position>, JobError> {
+    pub(crate) fn bans_passed_over(&mut self, entry: Position) -> Result<Vec<Position>, JobError> {
         let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
         let all = self.memory.revived_joins.restrictions_of(room, user).iter().copied();
         let bans = Vec::from_iter(all.filter(|&it| {
