@@ -12,4 +12,8 @@
 
 **Cost.** A member asks a resident for the ACL before it redacts an event that it has not stored. A user of Synapse can still redact the power levels, and the two then differ until somebody sends them again.
 
-**Still open.** The scenario `power-levels-that-synapse-redacts-split-no-room` shows that. Sending the levels again unasked was not built: that event could win against a concurrent demotion.
+**Still open.** The scenario `power-levels-that-synapse-redacts-split-no-room` shows that. Two ways were considered, and neither was built.
+
+- Sending the levels again unasked. That event could win against a concurrent demotion, and an invite can come before it.
+- Judging by the stripped levels once their redaction is an ancestor. A redaction is in no state, so the step function, the seals and every certificate would need a new input, under a new rule set.
+  And it would only narrow the split: Synapse goes by whether the redaction had *arrived*, so for an invite beside the redaction no function of the graph gives its verdict.

@@ -23,9 +23,7 @@ A member tells any server whether that server's own users are invited. With 4,09
 A tester of this fix has shown that a member could judge none of a room's invites if they were for more than 16 users, since a resident proves only so many entries at once. It now asks for 16 at a time.
 So one question can cost a member 16 requests in a row, and a distant resident may take longer than the 2 seconds. The test is `inviting::a_member_tells_of_the_end_of_one_of_more_invites_than_it_can_fetch_at_once`.
 
-## Still open
+## What cannot be known
 
-An ended invite is listed while its server does not answer, has left the room before the end, or does not run roomstate, unless our own view shows the end. A server outside the room has nobody else to believe: it cannot check a third server's power.
-A former member could search its timeline, and an answer could be remembered. Neither was tried. An inviter that is a member cannot tell of a kick that a later invite has replaced.
-
-`ban-ends-an-invite-whose-server-is-down` in `tools/known-issues/invites.py` is expected to fail.
+An ended invite is listed while its server does not answer, or has left or lost the room, unless our own view shows the end. A server outside the room has nobody else to believe, since it cannot check a third server's power.
+It has then received the same bytes whether or not the invite has ended, and hiding it would lose one that stands. `confirmed_ts` says when it was last known to stand, and its user can decline it.

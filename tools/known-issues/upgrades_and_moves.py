@@ -125,6 +125,7 @@ def deletion_after_a_move_destroys_no_undelivered_event():
     require(a.command("delete-room", room).returncode, f"the only copy of an acknowledged message is deleted; caught_up was {state.get('caught_up')}")
 
 
+@must_hold
 def move_gives_no_stranger_a_name():
     """Ada is in a closed room, in which her server is a member. That server is moved as events. Whoever then registers her name
     must not read the room. In the control the server only restarts."""

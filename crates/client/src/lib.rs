@@ -64,6 +64,18 @@ impl ClientApi {
         Naming::begin(&self.0, user, vec![room_id.clone()], None).await
     }
 
+    /// Refuses unless a user may have this server hold one more room. The result keeps that place.
+    pub async fn reserve_room(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+    ) -> Result<impl Send + use<>, MatrixError> {
+        match self.0.users.holds(room_id) {
+            true => Ok(None),
+            false => places::reserve(&self.0, user, Some(room_id)).await.map(Some),
+        }
+    }
+
     /// The routes for clients.
     pub fn routes<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
         routes::table().into_router().with_state(self.0.clone())

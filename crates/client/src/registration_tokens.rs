@@ -13,7 +13,7 @@ pub(crate) fn is_retired(tokens: &Table<()>, hash: &str) -> bool {
     tokens.read(|rows| rows.contains_key(hash) || rows.contains_key(NEXT))
 }
 
-/// Whether a loss has ever been accepted.
+/// Whether a loss has ever been accepted, or the store has noted a move under the key `moved`.
 pub(crate) fn are_any_retired(tokens: &Table<()>) -> bool {
     tokens.read(|rows| rows.keys().any(|key| !key.starts_with(USED)))
 }

@@ -9,7 +9,7 @@ use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_forbidden};
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
-use crate::{Cause, Database, Folder, RoomFiles, format};
+use crate::{Cause, Database, Folder, RoomFiles, copied, format};
 
 /// More commits than a crash can have left unnoted.
 const OUTDATED_BY: u64 = 16;
@@ -80,6 +80,10 @@ pub(crate) fn check(
         let earlier = if signs.is_new { outdate_earlier_folders(folder)? } else { 0 };
         records.commit_after(count.noted().max(earlier))?;
         unless_forbidden(folder.remove_age_notes_of_rooms())?;
+    }
+    if age == Age::Moved && is_key_used {
+        // The accounts stay behind, and other servers' rooms know their names, as after an accepted loss.
+        copied::put(records, copied::RETIRED_TOKENS, b"moved", br#"{"key":"moved","value":null}"#)?;
     }
     Ok(())
 }

@@ -41,6 +41,8 @@ pub struct StoredEvent {
     pub event: SealedEvent,
     /// Whether it has filled a gap, so that newer events lie before it.
     pub is_backfilled: bool,
+    /// Whether it comes a second time, since it could not be shown at first.
+    pub is_repeat: bool,
 }
 
 impl View {
@@ -166,5 +168,10 @@ impl Member {
 }
 
 fn stored(position: u64, entry: Entry) -> StoredEvent {
-    StoredEvent { position, is_backfilled: entry.is_backfilled, event: as_clients_see_it(entry) }
+    StoredEvent {
+        position,
+        is_backfilled: entry.is_backfilled,
+        is_repeat: entry.is_repeat,
+        event: as_clients_see_it(entry),
+    }
 }

@@ -40,7 +40,12 @@ async fn finish_if_taken(server: Arc<Server>, attempt: Attempt) {
         if !attempt.turns_out_taken(&server, &mut pauses).await {
             break;
         }
-        let _ = join_as_newcomer(&server, &attempt.room_id, &attempt.draft(), &attempt.via).await;
+        let (Attempt { room_id, via, .. }, draft) = (&attempt, attempt.draft());
+        if let Some(clients) = server.client_api.get()
+            && let Ok(_place) = clients.reserve_room(&draft.sender, room_id).await
+        {
+            let _ = join_as_newcomer(&server, room_id, &draft, via).await;
+        }
     }
     attempt.end(&server).await;
 }

@@ -1,5 +1,6 @@
 //! The view of a room of which this server is a member: its own timeline, and what residents prove.
 
+mod order;
 mod pages;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -454,6 +455,19 @@ impl View for MemberView<'_> {
             events.extend(stored.filter(|it| it.record.accepted).map(|it| it.pdu.redacted()));
         }
         Ok(Some(events))
+    }
+
+    async fn last_early_event(&mut self, given: &BTreeSet<usize>) -> Result<Option<usize>> {
+        let Some((first, last)) = given.first().zip(given.last()) else { return Ok(None) };
+        let stored = self.stored(first.saturating_sub(order::SEARCHED_BEFORE)..last + 1).await?;
+        let events = stored.iter().map(|StoredEvent { position, event, .. }| {
+            (*position as usize, event.pdu.id(), event.pdu.prev_events())
+        });
+        // What follows a repeat may lie any way back.
+        let has_repeat =
+            stored.iter().any(|it| it.is_repeat && given.contains(&(it.position as usize)));
+        let before_all = first.checked_sub(1).filter(|_| has_repeat);
+        Ok(order::last_early(&Vec::from_iter(events), given).max(before_all))
     }
 
     async fn some_members(

@@ -1,0 +1,13 @@
+# After a move as events, a stranger registered a name that had stayed behind
+
+**How it showed.** It joined that user's closed room, of which the server had been a member, and read it.
+
+**Found by.** A model that tested the operator's tools.
+
+**Cause.** New accounts were [searched for in their rooms](a-new-account-inherited-a-lost-one-s-rooms.md) only after an accepted loss. A move leaves the accounts behind too, and is no loss.
+
+**Fix.** A folder that rooms have moved to, under a key that has been used, notes that in the same copied table.
+
+**Test.** `move-gives-no-stranger-a-name` in `tools/known-issues`.
+
+**Cost.** After a move, users get their names back through `client.returned_names`. A folder that an earlier version has moved has no such note.
