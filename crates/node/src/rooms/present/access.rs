@@ -463,9 +463,20 @@ impl Present<'_> {
             || match visibility(self.room, state)?.as_str() {
                 WORLD_READABLE => true,
                 INVITED => has_invited_member(self.room, state, server),
-                other => !hides(other) && self.access(server)? != Access::WorldReadable,
+                other => !hides(other) && !self.only_looks_on_at(server, id)?,
             };
         Ok(Some(if is_visible { event } else { event.redacted() }))
+    }
+
+    /// Whether a server may read an event only because the room is world-readable, and not as one that has left too.
+    fn only_looks_on_at(&mut self, server: &str, id: &EventId) -> Result<bool, JobError> {
+        if self.access(server)? != Access::WorldReadable {
+            return Ok(false);
+        }
+        Ok(match (self.access_after_removal(server, None)?, self.room.position(id)) {
+            (Access::UpTo(tips), Some(event)) => !self.is_below(tips, event)?,
+            _ => true,
+        })
     }
 
     /// Whether the history visibility lets other servers keep an event's content from this one.

@@ -109,7 +109,9 @@ impl MemberView<'_> {
         let (mut end, mut searched) = (given.end, 0);
         while end > oldest && (floor.is_some() || searched < SEARCHED_FOR_BRANCHES) {
             let start = end.saturating_sub(STORED_AT_ONCE).max(oldest);
-            for StoredEvent { position, event, is_backfilled } in self.stored(start..end).await? {
+            for StoredEvent { position, event, is_backfilled, .. } in
+                self.stored(start..end).await?
+            {
                 let (own, parents) = ([event.record.link()], &event.record.prev[..]);
                 // The stream has left out what filled a gap, and no later event need cite that.
                 let is_given = given.contains(&(position as usize)) && !is_backfilled;
