@@ -11,3 +11,8 @@
 **Test.** The scenario `members-refusal-names-its-event` in `tools/known-issues`.
 
 **Cost.** None.
+
+## A join
+
+A refused join is tried again on a resident's template, and that second refusal named nothing. It now names the first event.
+`clients::writing::each_write_races_a_ban_and_a_demotion_on_a_member` found that, in one run of four.

@@ -87,7 +87,14 @@ async fn change_own(
                 via.sort_by_key(|name| failed.contains(name));
             }
             let taken = change_through(matrix, &via, room_id, user, change, &content, planner);
-            Ok(list(member, planner, taken.await?.0).await)
+            // A witness may have our own event, although the others have refused it.
+            let taken = taken.await.map_err(|error| match &sent {
+                Err(MemberError::Refused(id, _)) if !error.has("event_id") => {
+                    error.with("event_id", id.to_string())
+                }
+                _ => error,
+            });
+            Ok(list(member, planner, taken?.0).await)
         }
         _ => {
             let event = sent?;
