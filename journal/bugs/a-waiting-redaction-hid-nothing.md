@@ -8,6 +8,7 @@
 
 **Fix.** A waiting redaction hides its target if its sender could have redacted that when it came. That gives nobody a new power. The hiding is a row by the redaction's ID, so it outlasts a restart.
 It ends when the redaction is judged, rejected or dropped, and a withdrawal has it decided anew.
+At first a redaction also hid once a withdrawal had made it wait. That took away the operator's way to undo an assumption, as the scenario `refill-destroys-nothing-on-an-assumption` showed.
 
 A provisional judgement in the log, as skipped redactions had, would not do: only a withdrawal ends one, so a redaction that came before its ancestors and was then rejected would hide for good.
 

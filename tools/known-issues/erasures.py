@@ -7,7 +7,7 @@ from nacl.signing import SigningKey
 from lib.federation import API, Server, escape, in_room
 from lib.hostile import Hostile, canonical, digest, event_id, redacted, signature
 from lib.members import Room
-from lib.scenarios import CONTROL, FOLDER, eventually, execute, program, require, run, set_up, stated_limit
+from lib.scenarios import CONTROL, FOLDER, eventually, execute, must_hold, program, require, run, set_up, stated_limit
 
 IGNORED = b',"unsigned":{"org.roomstate.ignored":true}'
 
@@ -58,6 +58,7 @@ def sent_as_by_an_earlier_version(member, pattern, txn_id):
     return event | mark | {"signatures": signatures}, event_id(event)
 
 
+@must_hold
 def old_transaction_id_outlasts_a_redaction_and_a_lost_disk():
     """The witnesses get only the redacted copy of a message that a member has sent under an earlier version. The member loses its disk and
     joins again. The retry must make no second event. In the control they get it whole, and then its redaction."""
@@ -77,4 +78,18 @@ def old_transaction_id_outlasts_a_redaction_and_a_lost_disk():
     require(retried == first, "the retry makes a second event")
 
 
-run([import_of_an_old_export_obeys_no_ignored_redaction, old_transaction_id_outlasts_a_redaction_and_a_lost_disk], seconds=220)
+@must_hold
+def resident_tells_a_retry_by_an_old_redacted_copy():
+    """A resident gets back only the redacted copy of such a message of its own. The retry must make no second event, and the same words under
+    another ID must make one. In the control the copy is whole."""
+    with set_up():
+        room = (server := Server("A").start()).create()
+        body = {"sender": server.user, "type": "m.room.message", "content": {"body": "SECRET"}}
+        old, first = sent_as_by_an_earlier_version(server, server.ok("a message", in_room(room, "send"), body).json["event"], "old")
+        require(server.post([canonical(old if CONTROL else redacted(old) | {"signatures": old["signatures"]})]) == [first], "the old event is not taken")
+    require(server.say(room, "SECRET", txn_id="new") != first, "a new message is taken for a retry")
+    require(server.say(room, "SECRET", txn_id="old") == first, "the retry makes a second event")
+
+
+run([import_of_an_old_export_obeys_no_ignored_redaction, old_transaction_id_outlasts_a_redaction_and_a_lost_disk,
+     resident_tells_a_retry_by_an_old_redacted_copy], seconds=220)

@@ -9,3 +9,5 @@ pub const TABLE: &str = "transactions";
 /// Under this key, that table also has the last event that has been searched for a transaction. A
 /// repair leaves it out, since rows from before may be lost.
 pub const SEARCHED: &[u8] = b"searched";
+/// Under this one it has the IDs of the last of our events that have come redacted, and name no transaction.
+pub const UNMARKED: &[u8] = b"unmarked";

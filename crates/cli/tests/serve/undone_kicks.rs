@@ -234,13 +234,15 @@ fn witnesses_cannot_give_a_redaction_more_reach_than_its_power_levels() {
                 witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
             }
         };
-        stage.cast.rogues.iter().for_each(|it| it.on("kicks", |_| async { not_now() }));
         stage.junior = stage.scene.add_player();
-        let parent = stage.settle();
+        stage.target = stage.settle();
+        stage.kick();
+        stage.scene.set_power(0, json!({stage.scene.admin(0): 200}));
+        stage.settle();
         if !is_late {
             lie(&stage);
         }
-        let redaction = stage.redact(parent);
+        let redaction = stage.redact(stage.target);
         if is_late {
             stage.settle();
             lie(&stage);

@@ -288,8 +288,9 @@ impl Author {
             Some(transaction) => Some(self.planner(transaction, draft.condition).await),
             None => None,
         };
-        let (planner, find) =
-            (planner.as_ref(), move |room: &mut LiveRoom| retries::event_of(room, transaction));
+        let (planner, content) = (planner.as_ref(), draft.content.clone());
+        let find =
+            move |room: &mut LiveRoom| retries::event_of_request(room, transaction, &content);
         if planner.is_some()
             && let Some(event) = room.run(priority, find).await?
         {
@@ -404,7 +405,7 @@ fn save_once(
     transaction: Option<Transaction>,
     signer: &mut Signer,
 ) -> Result<Pdu, JobError> {
-    if let Some(event) = retries::event_of(room, transaction)? {
+    if let Some(event) = retries::event_of_request(room, transaction, &draft.content)? {
         return Ok(event);
     }
     let is_knock = |event: &Pdu| membership_of(event).as_deref() == Some("knock");

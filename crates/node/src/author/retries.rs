@@ -18,8 +18,9 @@ use parking_lot::Mutex;
 use roomstate_event::{EventError, EventId, Pdu, RoomId, json, server_of};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::parents::Position;
+use roomstate_protocol::sync::wire::unpack_ids;
 use roomstate_protocol::{Time, Timers};
-use roomstate_store::transactions::{FIELD, SEARCHED, TABLE};
+use roomstate_store::transactions::{FIELD, SEARCHED, TABLE, UNMARKED};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::OwnedMutexGuard;
@@ -27,6 +28,9 @@ use tokio::sync::OwnedMutexGuard;
 use crate::{Draft, JobError, LiveRoom};
 
 const MAX_ID_BYTES: usize = 255;
+/// How many events that [may have lost their mark](Transaction::may_be_lost_from) are kept in mind. Each
+/// new transaction is tried on all of them.
+pub(crate) const MAX_UNMARKED: usize = 32;
 
 pub(crate) type Digest = [u8; 16];
 
@@ -84,6 +88,19 @@ impl Transaction {
         Ok(kept.and_then(|text| Self::from_text(str::from_utf8(&text).ok()?)))
     }
 
+    /// Whether a redaction may have taken an earlier version's mark from a message.
+    pub(crate) fn may_be_lost_from(event: &Pdu) -> bool {
+        !event.is_whole() && event.state_key().is_none() && Self::of(event).is_none()
+    }
+
+    /// Whether such a message's content hash shows that it had this transaction, and this content.
+    pub(crate) fn has_made(self, redacted: &Pdu, content: &str) -> bool {
+        let Ok(content) = json::canonical(content.as_bytes()) else { return false };
+        let json = json::with_member(&redacted.to_json(), "content", &content);
+        let json = json::with_member(&json, FIELD, &format!(r#""{}""#, self.text()));
+        Pdu::parse(json.as_bytes(), redacted.version()).is_ok_and(|it| it.is_whole())
+    }
+
     pub(crate) fn from_text(text: &str) -> Option<Self> {
         Some(Self(URL_SAFE_NO_PAD.decode(text).ok()?.try_into().ok()?))
     }
@@ -130,6 +147,27 @@ pub(super) fn event_of(
         Some(_) => Err(in_doubt(event.id()).into()),
         None => Ok(None),
     }
+}
+
+/// The same for a request with this content, which also finds an event that has lost its mark.
+pub(super) fn event_of_request(
+    room: &mut LiveRoom,
+    transaction: Option<Transaction>,
+    content: &str,
+) -> Result<Option<Pdu>, JobError> {
+    let listed = event_of(room, transaction)?;
+    let Some(new) = transaction.filter(|_| listed.is_none()) else { return Ok(listed) };
+    for id in unmarked(room)? {
+        if room.event(&id)?.is_some_and(|it| new.has_made(&it, content)) {
+            note(room, transaction, id)?;
+            return event_of(room, transaction);
+        }
+    }
+    Ok(None)
+}
+
+fn unmarked(room: &mut LiveRoom) -> Result<Vec<EventId>, JobError> {
+    Ok(unpack_ids(&room.log_mut().get(TABLE, UNMARKED)?.unwrap_or_default()))
 }
 
 fn in_doubt(event: EventId) -> MatrixError {
@@ -215,6 +253,14 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
             let event = room.event_at(position)?;
             let transaction = Transaction::signed_in(&event, &room.context.settings.name)
                 .or_else(|| Transaction::of(&event).filter(|_| is_signed_by_us(room, &event)));
+            if Transaction::may_be_lost_from(&event) {
+                let newest = [event.id()].into_iter().chain(unmarked(room)?).take(MAX_UNMARKED);
+                room.log_mut().put(
+                    TABLE,
+                    UNMARKED,
+                    &Vec::from_iter(newest.flat_map(|it| *it.as_bytes())),
+                )?;
+            }
             // An event in doubt never takes the place of another.
             let is_news = match listed_event(room, transaction)? {
                 None => true,

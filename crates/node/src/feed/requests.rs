@@ -382,8 +382,9 @@ fn list_sent(room: &mut LiveRoom, server: &str, from: SentPlace) -> Result<Sent,
             Some(transaction) => transactions.push(transaction),
             None if event.is_whole() => old_transactions.extend(listed(&event)),
             None => {
-                let kept = Transaction::erased_from(room, &event)?;
-                old_transactions.extend(kept.map(|it| (it.text(), event.id())));
+                let kept = Transaction::erased_from(room, &event)?.map(Transaction::text);
+                let text = kept.or_else(|| Transaction::may_be_lost_from(&event).then(String::new));
+                old_transactions.extend(text.map(|it| (it, event.id())));
             }
         }
     }

@@ -101,7 +101,9 @@ impl Member {
             let goes_first = planner.is_none() && draft.restricts();
             let _place = if goes_first { None } else { Some(self.planning.lock().await) };
             let turn = self.authoring.lock().await;
-            if let Some(earlier) = self.event_of(transaction).await? {
+            if let Some(earlier) =
+                Box::pin(self.event_of_request(transaction, &draft.content)).await?
+            {
                 return Ok(Made::New(earlier));
             }
             let before = self.view.borrow().clone();

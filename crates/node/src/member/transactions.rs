@@ -6,6 +6,7 @@
 use std::io;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use roomstate_certificate::Policy;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
@@ -13,16 +14,21 @@ use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
 use roomstate_protocol::join::ChosenBy;
 use roomstate_store::Database;
+use roomstate_store::transactions::UNMARKED;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::progress::TRANSACTIONS;
 use super::{Inner, Member, MemberError, Members, Services, TIMERS, View};
 use crate::author::Plan;
-use crate::author::retries::Transaction;
+use crate::author::retries::{MAX_UNMARKED, Transaction};
 use crate::room_path;
 
 const TIME_BYTES: usize = 8;
+const FETCHED_AT_ONCE: usize = 8;
+
+/// Our newest messages that may have lost their marks, each with its redacted JSON once that has been fetched.
+type Unmarked = Vec<(EventId, Option<String>)>;
 
 /// What the witnesses have said in this run about the transaction IDs that have been used.
 #[derive(Default)]
@@ -112,6 +118,38 @@ impl Member {
         }
     }
 
+    /// The same for a request with this content, which also finds an event that has lost its mark.
+    pub(super) async fn event_of_request(
+        &self,
+        transaction: Option<Transaction>,
+        content: &str,
+    ) -> Result<Option<Pdu>, MemberError> {
+        let listed = self.event_of(transaction).await?;
+        let Some(new) = transaction.filter(|_| listed.is_none()) else { return Ok(listed) };
+        let mut events = self.read(|member, database, _| unmarked(member, database)).await?;
+        if events.iter().any(|(_, json)| json.is_none()) {
+            // One that cannot be fetched is given up, or a notary could stop all sends by listing it.
+            let fetch = |(id, json): (EventId, Option<String>)| async move {
+                match json {
+                    None => (id, self.event(id).await.ok().map(|it| it.pdu.redacted().to_json())),
+                    json => (id, json),
+                }
+            };
+            events = stream::iter(events).map(fetch).buffered(FETCHED_AT_ONCE).collect().await;
+            events.retain(|(_, json)| json.is_some());
+            let events = events.clone();
+            self.write(move |member, database, _| put_unmarked(member, database, &events)).await?;
+        }
+        let copies = events
+            .into_iter()
+            .filter_map(|(_, json)| Pdu::parse(json?.as_bytes(), self.create.version()).ok());
+        let found =
+            copies.filter(|it| it.origin() == self.own_name()).find(|it| new.has_made(it, content));
+        let Some(event) = found else { return Ok(None) };
+        self.note_taken(new, event.id()).await?;
+        self.event_of(transaction).await
+    }
+
     /// Waits until a transaction that is not listed can be taken for a new one. The folder may have
     /// been lost or put back, and no feed brings all that it lacks.
     pub(super) async fn until_sure_of(
@@ -159,7 +197,13 @@ impl Member {
             has_more |= second.has_more;
         }
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
+            let mut events = unmarked(member, database)?;
             for (text, event) in transactions {
+                if text.is_empty() && !events.iter().any(|(id, _)| *id == event) {
+                    events.insert(0, (event, None));
+                    events.truncate(MAX_UNMARKED);
+                    put_unmarked(member, database, &events)?;
+                }
                 note_accepted(member, database, Transaction::from_text(&text), event)?;
             }
             database.put(TRANSACTIONS, &key, &serde_json::to_vec(&next)?)
@@ -186,7 +230,15 @@ async fn ask(
     let ((witness, mut sent), others) =
         services.ask_until_alike(whom, (&[], Duration::ZERO), question, named, are_alike).await?;
     sent.old_transactions.truncate(MAX_SENT);
-    sent.old_transactions.retain(|old| others.iter().all(|it| it.1.old_transactions.contains(old)));
+    let all_list = |is_it: &dyn Fn(&(String, EventId)) -> bool| {
+        others.iter().all(|it| it.1.old_transactions.iter().any(is_it))
+    };
+    sent.old_transactions.retain_mut(|old| {
+        if !all_list(&|it| it == old) {
+            old.0.clear();
+        }
+        all_list(&|it| it.1 == old.1)
+    });
     Ok((witness, sent))
 }
 
@@ -243,6 +295,15 @@ pub(super) fn free(member: &Inner, database: &mut Database, event: &Pdu) -> io::
     let Some(transaction) = Transaction::of(event) else { return Ok(()) };
     Plan::delete(database, &transaction.digest())?;
     database.delete(TRANSACTIONS, &member.tables.key(transaction.digest()))
+}
+
+fn unmarked(member: &Inner, database: &mut Database) -> io::Result<Unmarked> {
+    let row = database.get(TRANSACTIONS, &member.tables.key(UNMARKED))?;
+    Ok(row.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default())
+}
+
+fn put_unmarked(member: &Inner, database: &mut Database, events: &Unmarked) -> io::Result<()> {
+    database.put(TRANSACTIONS, &member.tables.key(UNMARKED), &serde_json::to_vec(events)?)
 }
 
 fn get(

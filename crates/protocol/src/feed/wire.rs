@@ -201,7 +201,7 @@ pub struct Sent {
     /// The hash of each transaction ID, as its event carries it, and that event.
     pub transactions: Vec<(String, EventId)>,
     /// The same for events that carry it where earlier versions put it. A redaction strips that, so
-    /// honest witnesses may differ in these.
+    /// honest witnesses may differ in these. The text is empty for a message that may have had one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub old_transactions: Vec<(String, EventId)>,
     /// The place after those events.

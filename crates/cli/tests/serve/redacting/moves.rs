@@ -44,7 +44,7 @@ impl Judged {
         let redaction = scene.redact_after(&last, BOB, &unnamed);
         last = scene.redact_after(&redaction, BOB, &redaction);
         [&crossed, &late].into_iter().for_each(|it| drop(scene.redact_after(&last, BOB, it)));
-        remove(&mut scene, &last);
+        remove(&mut scene, if version == RoomVersion::V10 { &last } else { &fork });
         for target in [&evidence, &stripped, &late_evidence] {
             scene.redact_after(&last, BOB, target);
         }

@@ -40,7 +40,13 @@ pub(super) fn update(room: &mut LiveRoom, is_behind: bool) -> Result<(), JobErro
     if room.standing() == Standing::Consulting {
         hide_unjudged(room)?;
     }
-    hide_targets(room, &new)
+    for id in new {
+        // A withdrawal is the operator's way to undo what an assumption has hidden.
+        if earlier_limit(room, &id)?.is_none() {
+            hide_targets(room, &[id])?;
+        }
+    }
+    Ok(())
 }
 
 /// After a restart a room judges nothing for some seconds, and yet answers other servers. Meanwhile each

@@ -19,6 +19,8 @@ use crate::rooms::present::access::MEMBER;
 
 /// How many invites are followed back from a join, each to the one that let its sender in.
 const MAX_INVITES: usize = 64;
+/// With how many of its sender's leaves an invite is compared: the first since the join that it cites.
+const MAX_LEAVES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Known {
@@ -67,7 +69,9 @@ impl RevivedJoins {
         if known.len() >= MAX_REMEMBERED {
             known.clear();
         }
-        let leaves = self.leaves.get(room.sender_at(invite)).into_iter().flatten();
+        let Some(leaves) = self.leaves.get(room.sender_at(invite)) else { return false };
+        let join = room.joins_behind(&[invite])[0];
+        let leaves = leaves[leaves.partition_point(|&it| it < join)..].iter().take(MAX_LEAVES);
         let new = leaves.clone().filter(|&&it| !known.contains_key(&[invite, it]));
         let pairs = Vec::from_iter(new.flat_map(|&it| [[invite, it], [it, invite]]));
         for (pair, order) in pairs.iter().step_by(2).zip(room.precede(&pairs).chunks(2)) {
