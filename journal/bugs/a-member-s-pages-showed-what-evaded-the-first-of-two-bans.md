@@ -4,9 +4,9 @@
 
 **Found by.** A model that tested the client API.
 
-**Cause.** A witness's answer counted the kicks that a user's entry has passed over, but not the bans.
+**Cause.** A witness's answer counted the kicks that a user's entry has passed over, but not the bans. And a member did not ask at all if the page had the ban in force.
 
-**Fix.** It counts both, as its own pages do.
+**Fix.** A witness counts both, as its own pages do, and the member always asks. The first half alone changed nothing.
 
 **Test.** The scenario `member-s-pages-hide-what-has-evaded-the-first-of-two-bans`.
 

@@ -168,7 +168,7 @@ impl Member {
     }
 
     /// A page proves nothing about the senders of its state events. This has those of banned users judged as
-    /// their messages are.
+    /// their messages are, and also the messages that precede a ban in the page, which may not be the first.
     pub(super) async fn doubt_banned_senders(
         &self,
         at: &At,
@@ -176,7 +176,9 @@ impl Member {
         page: &mut Frame,
     ) -> Result<(), MemberError> {
         let shown = page.events.iter().filter(|it| it.is_shown).map(|it| &it.pdu);
-        let events = Vec::from_iter(shown.filter(|it| !is_message(it)));
+        let removed = BTreeSet::from_iter(page.events.iter().filter_map(|it| kicked_user(&it.pdu)));
+        let events =
+            Vec::from_iter(shown.filter(|it| !is_message(it) || removed.contains(it.sender())));
         let mut senders = BTreeSet::from_iter(events.iter().map(|it| it.sender().to_owned()));
         senders.retain(|it| !Levels { levels: None, create: &self.create }.outranks_levels(it));
         if senders.len() > QUESTIONS_AT_ONCE * MAX_CHUNKS {
