@@ -6,8 +6,8 @@
 
 **Cause.** That version kept no trace of what an accepted loss had cost, and the missing number was read as "none".
 
-**Fix.** While its memory of a replica is from that version, a server counts every loss that it has ever accepted. The first request from that replica with all its records ends the doubt.
+**Fix.** While its memory of a replica is from that version, or it has none, a server counts every loss that it has ever accepted. The first request from that replica with all its records ends the doubt.
 
-**Test.** The scenario `loss-accepted-before-the-upgrade-revives-no-token`.
+**Test.** The scenarios `loss-accepted-before-the-upgrade-revives-no-token` and `disk-lost-before-the-upgrade-still-counts`.
 
 **Cost.** A disk that is lost between the upgrade and that request may take an `accept-loss` that was not needed.

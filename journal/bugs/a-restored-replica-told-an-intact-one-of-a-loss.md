@@ -7,7 +7,8 @@
 **Cause.** Any run that a disk did not know counted as a later one. The backup still named a run of the replaced disk.
 
 **Fix.** A generation also counts the refills. Once a refill is complete, a generation from before it is no news.
+That missed the refills of earlier versions, as a model that tested upgrades found. A disk with past losses and no count now counts one, once all replicas have found it current.
 
-**Test.** The scenario `intact-replica-refills-a-restored-one`.
+**Test.** The scenarios `intact-replica-refills-a-restored-one` and `intact-replica-refills-one-from-a-backup-of-the-earlier-version`.
 
-**Cost.** One optional field between replicas. Refills under earlier versions were not counted.
+**Cost.** One optional field between replicas.

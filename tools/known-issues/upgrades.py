@@ -128,5 +128,82 @@ def loss_accepted_before_the_upgrade_revives_no_token():
     require(ada.ask("GET", "account/whoami").status == 401, "a token that was logged out works again")
 
 
-run([folder_of_format_5_opens_whole, folder_of_format_6_opens_whole, backup_of_format_5_opens_whole, backup_of_format_6_opens_whole,
+@must_hold
+def first_upgraded_start_without_the_key_s_flag_retires_no_key():
+    """A server of f13052e7 is first started on this version by hand, without `--signing-key`. At its next ordinary start it must
+    still publish its key alone. In the control that flag is there both times."""
+    server = Upgraded("A").start()
+    with set_up():
+        server.create()
+        keys, flags = server.ok("the keys", f"{API}/keys").json, list(server.flags)
+        server.stop()
+    server.is_upgraded = True
+    if not CONTROL:
+        del server.flags[(at := flags.index("--signing-key")):at + 2]
+    server.launch()
+    server.gets_ready(30)
+    server.stop()
+    server.flags = flags
+    require(server.start().ok("the keys", f"{API}/keys").json == keys, "the start has made a new key, and retired the true one")
+
+
+@must_hold
+def disk_lost_before_the_upgrade_still_counts():
+    """On f13052e7, bob registers while C is down, and the disks of A and B are lost. B accepts its loss before all are upgraded and A
+    is back. Nobody else may get bob's name. In the control B is upgraded first."""
+    a, b, c = group = [Upgraded(label, clients=True) for label in "ABC"]
+    for server in group:
+        server.name_as("replica", group)
+    start_all(group)
+    with set_up():
+        a.say(a.create())
+        c.stop()
+        c.start().stop()  # so that it has surely heard both disks
+        Person(a, "bob")
+        a.wipe()
+        b.wipe()
+        b.is_upgraded = CONTROL
+        b.launch_until_alive()
+        c.launch_until_alive()
+        eventually(30, lambda: require(b.status()["awaited_peers"] == [a.name], "B does not hear C"))
+        b.do("accept-loss")
+        b.stop()
+        c.stop()
+        for server in b, c, a:
+            server.is_upgraded = True
+            server.launch_until_alive()
+    a.gets_ready(20)
+    require(a.call(f"{API}/backup").status != 200, "a backup without bob's account gets 200")
+    require(Person(a, "bob", register=False).try_to_register().status != 200, "a stranger registers as bob")
+
+
+@must_hold
+def intact_replica_refills_one_from_a_backup_of_the_earlier_version():
+    """B is backed up, and A's machine is replaced. Then both are upgraded. Later B is restored, and A is restarted meanwhile. A's disk is
+    intact, so both must become ready. In the control they run this version throughout."""
+    a, b = pair = [Upgraded(label) for label in "AB"]
+    for server in pair:
+        server.is_upgraded = CONTROL
+        server.name_as("replica", pair)
+    start_all(pair)
+    with set_up():
+        a.say(room := a.create())
+        time.sleep(2)
+        archive = b.backup()
+        a.wipe()
+        a.start().do("accept-loss")
+        for server in pair:
+            server.stop()
+            server.is_upgraded = True
+            server.start()
+        a.say(room)
+        a.stop()
+        b.restore(archive)
+        a.launch_until_alive()
+    require(a.gets_ready(40) and b.gets_ready(20), f"they are not ready, and the intact A says {a.status().get('losses')}")
+
+
+run([intact_replica_refills_one_from_a_backup_of_the_earlier_version,
+     first_upgraded_start_without_the_key_s_flag_retires_no_key, disk_lost_before_the_upgrade_still_counts,
+     folder_of_format_5_opens_whole, folder_of_format_6_opens_whole, backup_of_format_5_opens_whole, backup_of_format_6_opens_whole,
      loss_accepted_before_the_upgrade_revives_no_token])

@@ -148,6 +148,7 @@ def move_gives_no_stranger_a_name():
         require(b"secret" not in page.body, f"a new account with Ada's name joins her closed room ({join.status}), and reads it")
 
 
+@must_hold
 def snapshot_destroys_no_newer_signing_key():
     """On default settings the signing key is in the data folder. After a change of key, a snapshot from before it is restored.
     The server must not go back to the retired key, nor destroy the new one. In the control the archive is restored."""
@@ -211,6 +212,7 @@ def deletions_destroy_no_undelivered_event_of_a_member():
         eventually(10, lambda: require(contact.event(room, event).status == 200, "an acknowledged message is on no server"))
 
 
+@must_hold
 def banned_server_ends_no_loss_in_a_room_that_was_idle_at_the_upgrade():
     """On default settings, A is backed up, Y joins, and X's user is banned. The room goes idle, and A is upgraded. Later A is restored,
     with its notes intact, while Y is down. X has not heard of its ban, and must not end the wait. In the control the room is used once
@@ -239,6 +241,7 @@ def banned_server_ends_no_loss_in_a_room_that_was_idle_at_the_upgrade():
         require(server.membership(room, banned.user) == "ban", f"the wait has ended, the banned user is joined, and the ban gets {server.event(room, ban)}")
 
 
+@must_hold
 def folder_from_before_a_move_is_old_after_an_early_start():
     """The moved server is started a moment before the old one has stopped, and exits for want of its port. The second start works, and
     a ban is acknowledged. A start on the old folder must then be a known loss. In the control there is no early start."""
@@ -300,6 +303,7 @@ def member_s_event_reaches_synapse_after_its_witness_is_refilled():
     await_event(home, event, 60)
 
 
+@must_hold
 def new_join_ends_the_refusal_of_a_replica_that_was_down():
     """A room is deleted on three replicas. While C is down, A joins it again, and restarts. C must hold the room once it is back.
     In the control A does not restart."""

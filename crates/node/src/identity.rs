@@ -23,6 +23,8 @@ use crate::Records;
 const TABLE: &str = "signing key";
 /// This row is there if that key lay outside the data folder.
 const OUTSIDE: &[u8] = b"outside";
+/// And this one if it lay inside. Earlier versions may have left neither.
+const INSIDE: &[u8] = b"inside";
 
 /// How the ID of a key begins that roomstate has made.
 const MADE_HERE: &str = "ed25519:rs_";
@@ -142,9 +144,14 @@ pub(crate) fn open_server_key(
     let (last, is_outside) = (last_key(records)?, path != folder.signing_key());
     let was_outside = records.transact(|records| records.get(TABLE, OUTSIDE))?.is_some();
     recall_secrets((server, path), folder, last.as_ref())?;
+    let was_inside = records.transact(|records| records.get(TABLE, INSIDE))?.is_some();
+    let seems_outside = last.is_some()
+        && !was_inside
+        && !path.with_added_extension("succession").exists()
+        && losses.outstanding().is_empty();
     // A new key would retire the true one for good.
     ensure!(
-        is_outside || !was_outside || path.exists(),
+        is_outside || !was_outside && !seems_outside || path.exists(),
         "this folder has run with a signing key outside it: set `signing_key`. If that key is gone \
          for good, make a new one with: roomstate key {} --name {server}",
         path.display(),
@@ -179,11 +186,10 @@ pub(crate) fn open_server_key(
         );
         records.transact(|records| records.put(TABLE, b"", &serde_json::to_vec(&public)?))?;
     }
-    records.transact(|records| match (was_outside, is_outside) {
-        (false, true) => records.put(TABLE, OUTSIDE, b""),
-        (true, false) => records.delete(TABLE, OUTSIDE),
-        _ => Ok(()),
-    })?;
+    if (was_outside, was_inside) != (is_outside, !is_outside) {
+        let (now, past) = if is_outside { (OUTSIDE, INSIDE) } else { (INSIDE, OUTSIDE) };
+        records.transact(|it| it.put(TABLE, now, b"").and_then(|()| it.delete(TABLE, past)))?;
+    }
     Ok(key)
 }
 

@@ -20,6 +20,10 @@ const STANDING_TABLE: &str = "standing deletions";
 /// One row, which is empty until this version has first marked all the folder's rooms.
 pub(crate) const MARKING_TABLE: &str = "last marking";
 
+/// By room, when the server began to hold it, last spoke in it as a member, or last had a loss of it. No
+/// other trace of a restore is left in an earlier version's folder.
+const LAST_LOSS_TABLE: &str = "own events since";
+
 pub(crate) type Mark = [u8; 16];
 
 /// The mark of the rooms that were wanted before there were marks. It is the same in every copy of a
@@ -119,14 +123,17 @@ pub(crate) fn give_first(records: &mut Database, held: Vec<RoomId>) -> io::Resul
     for room_id in wanted {
         let marks = Marks::of(records, &room_id)?;
         if !marks.is_deleted() && !marks.is_wanted() {
-            copied::merge(records, &first_row(&room_id, version))?;
+            let wanted_ms = records.get(LAST_LOSS_TABLE, room_id.as_bytes())?;
+            let wanted_ms =
+                wanted_ms.and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes);
+            copied::merge(records, &first_row(&room_id, version.max(wanted_ms)))?;
         }
     }
     Ok(())
 }
 
-/// The first mark rests only on what its folder knew, and has that folder's last version. A higher one
-/// in an earlier version's deletion shows that the folder is a copy from before it.
+/// The first mark rests only on what its folder knew, and has that folder's last version, or the time of
+/// its restore. A higher one in an earlier version's deletion shows that the folder is a copy from before it.
 fn end_first_if_older(records: &mut Database, deletion: &Row) -> io::Result<()> {
     let first = first_row(&room_id_in(&deletion.key), 0);
     match copied::held_version(records, &first)? {

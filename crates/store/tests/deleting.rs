@@ -34,6 +34,26 @@ impl Site {
         self.store.room_files.add(&create_event()).unwrap();
     }
 
+    fn join(&self) {
+        self.store.room_files.undelete(&room()).unwrap();
+        let join = |it: &mut _| copied::put(it, copied::JOINS, ROOM.as_bytes(), b"join");
+        self.store.records.transact(join).unwrap();
+    }
+
+    fn delete(&self) {
+        if self.has_join() {
+            self.store
+                .records
+                .transact(|it| copied::delete(it, copied::JOINS, ROOM.as_bytes()))
+                .unwrap();
+        }
+        self.store.room_files.delete(&room()).unwrap();
+    }
+
+    fn has_join(&self) -> bool {
+        self.store.records.transact(|it| it.get(copied::JOINS, ROOM.as_bytes())).unwrap().is_some()
+    }
+
     fn holds_room(&self) -> bool {
         !self.store.room_files.find().unwrap().is_empty()
     }
@@ -99,6 +119,9 @@ impl Site {
 enum Step {
     Delete,
     Post,
+    Undo,
+    /// As a member, which has no file of the room.
+    Join,
     Backup,
     /// Restores the backup while the replica is away.
     RestoreAlone,
@@ -107,12 +130,21 @@ enum Step {
     Return,
 }
 
-const STEPS: [Step; 6] =
-    [Step::Delete, Step::Post, Step::Backup, Step::RestoreAlone, Step::Refill, Step::Return];
+const STEPS: [Step; 8] = [
+    Step::Delete,
+    Step::Post,
+    Step::Undo,
+    Step::Join,
+    Step::Backup,
+    Step::RestoreAlone,
+    Step::Refill,
+    Step::Return,
+];
 
 fn play(steps: &[Step], is_clock_wrong: bool) {
     let mut site = Site::with_a_room();
     let (mut backup, mut is_alone, mut has_deleted_here) = (site.backup(), false, false);
+    let mut has_undone_here = false;
     // What the replica was last told, and whether the backup has a decision that it never heard.
     let (mut is_deleted_there, mut is_backup_unheard) = (false, false);
     if is_clock_wrong {
@@ -120,11 +152,15 @@ fn play(steps: &[Step], is_clock_wrong: bool) {
     }
     for step in steps.iter().chain([&Step::Return]) {
         let is_deleted = |site: &Site| site.store.room_files.is_deleted(&room());
-        let held = site.holds_room();
+        let (held, joined) = (site.holds_room(), site.has_join());
         has_deleted_here = matches!(step, Step::Delete)
             || has_deleted_here && matches!(step, Step::Backup | Step::Return);
+        has_undone_here = matches!(step, Step::Undo | Step::Join)
+            || has_undone_here && matches!(step, Step::Backup | Step::Return);
         match step {
-            Step::Delete => site.store.room_files.delete(&room()).unwrap(),
+            Step::Delete => site.delete(),
+            Step::Undo => _ = site.store.room_files.undelete(&room()).unwrap(),
+            Step::Join => site.join(),
             Step::Post => site.post(),
             Step::Backup => (backup, is_backup_unheard) = (site.backup(), is_alone),
             Step::RestoreAlone => {
@@ -142,6 +178,8 @@ fn play(steps: &[Step], is_clock_wrong: bool) {
                 site.hear_replica();
                 is_alone = false;
                 assert_eq!(site.holds_room(), held, "{steps:?}");
+                assert!(site.has_join() || !joined, "{steps:?}");
+                assert!(!(has_undone_here && is_deleted(&site)), "{steps:?}");
                 assert!(is_clock_wrong || is_deleted(&site) || !has_deleted_here, "{steps:?}");
             }
         }
@@ -187,6 +225,20 @@ fn a_deletion_that_spares_a_room_spares_its_join() {
         let join = site.store.records.transact(|it| it.get(copied::JOINS, ROOM.as_bytes()));
         assert_eq!(join.unwrap().unwrap(), b"join");
     }
+}
+
+#[test]
+#[should_panic = "the join is back"]
+fn a_deletion_also_ends_a_join_that_is_handed_back_later() {
+    let mut site = Site::with_a_room();
+    let backup = site.backup();
+    site.join();
+    site.tell_replica();
+    site.restore(&backup);
+    site.go_on_alone();
+    site.delete();
+    site.hear_replica();
+    assert!(!site.has_join(), "the join is back");
 }
 
 #[test]
@@ -288,11 +340,9 @@ fn a_row_whose_deletion_is_forgotten_does_not_come_back() {
 /// The replica has the deletion of the room and of its join, and the server has gone on without it.
 fn deleted_and_restored_alone() -> Site {
     let mut site = Site::with_a_room();
-    let records = site.store.records.clone();
-    records.transact(|it| copied::put(it, copied::JOINS, ROOM.as_bytes(), b"join")).unwrap();
+    site.join();
     let backup = site.backup();
-    records.transact(|it| copied::delete(it, copied::JOINS, ROOM.as_bytes())).unwrap();
-    site.store.room_files.delete(&room()).unwrap();
+    site.delete();
     site.tell_replica();
     site.restore(&backup);
     site.go_on_alone();

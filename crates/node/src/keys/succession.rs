@@ -85,10 +85,26 @@ fn appoint(new: &SigningKey, by: &SigningKey) -> Appointment {
 
 fn appointments_in(file: &Path) -> Vec<Appointment> {
     let bytes = fs::read(file).unwrap_or_default();
-    String::from_utf8_lossy(&bytes).lines().filter_map(Appointment::parse).collect()
+    // A store of secrets may have joined the lines.
+    String::from_utf8_lossy(&bytes).split_whitespace().filter_map(Appointment::parse).collect()
 }
 
 fn write(file: &Path, key: &SigningKey, appointments: &[Appointment]) -> Result<()> {
     let lines = appointments.iter().map(|appointment| appointment.to_json() + "\n");
     identity::write_secret(file, &(key.to_file_text() + &String::from_iter(lines)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_whose_lines_are_joined_keeps_its_appointment() {
+        let (folder, server) = (tempfile::tempdir().unwrap(), "a.example".into());
+        let [old, new] = ["old", "new"].map(|it| folder.path().join(it));
+        write(&old, &identity::new_key(&server), &[]).unwrap();
+        create_successor(&server, &old, &new).unwrap();
+        fs::write(&new, fs::read_to_string(&new).unwrap().replace('\n', " ")).unwrap();
+        assert_eq!(appointments_in(&new).len(), 1);
+    }
 }

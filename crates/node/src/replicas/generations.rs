@@ -144,6 +144,23 @@ impl Generations {
         Ok(())
     }
 
+    /// Earlier versions have not counted their refills. Once every replica has found this disk current,
+    /// its past losses count as one that is complete.
+    pub async fn count_earlier_refills(&self) {
+        let count = |records: &mut Database| {
+            if number(records, REFILLS)?.is_some() || Losses::last_serial(records)? == 0 {
+                return Ok(());
+            }
+            [REFILLS, COMPLETE_REFILLS]
+                .iter()
+                .try_for_each(|it| records.put(RUNS_TABLE, it, &1_u64.to_be_bytes()))
+        };
+        if !self.context.losses.may_lack_anything() {
+            // A failure stops the server.
+            let _ = self.context.records.run(count).await;
+        }
+    }
+
     /// Notes that a replica may have lost some of our records.
     pub fn note_lacking(&self, name: &ServerName) {
         self.lacking.lock().insert(name.clone());
@@ -274,7 +291,7 @@ impl Generations {
             let held = records.get(REPLICAS_TABLE, name.as_bytes())?;
             let held: Option<Heard> = held.and_then(|json| serde_json::from_slice(&json).ok());
             let (after_loss, others_dropped) =
-                held.map_or((Some(0), 0), |it| (it.after_loss, it.others_dropped));
+                held.map_or((None, 0), |it| (it.after_loss, it.others_dropped));
             let new = new.map(|generation| Heard::now(records, generation)).transpose()?;
             let new = new.map(|it| {
                 if lacks_records { Heard { after_loss, others_dropped, ..it } } else { it }

@@ -185,6 +185,7 @@ impl Driver {
             return self.replicas.0.agreement.waive();
         }
         self.has_agreed = true;
+        self.replicas.0.generations.count_earlier_refills().await;
         self.note_replicas().await;
         self.replicas.0.agreement.reach().await;
     }

@@ -11,6 +11,7 @@ mod in_sync;
 mod inventory;
 mod past;
 mod records;
+mod rejoined;
 mod returning;
 mod watching;
 
@@ -183,6 +184,7 @@ impl Replicas {
         self.0.context.stop.spawn(inventory::Driver::new(self.clone()).run());
         self.0.context.stop.spawn(watching::keep_watching(self.clone()));
         self.0.context.stop.spawn(returning::keep_catching_up(self.clone()));
+        self.resume_rejoins();
         for Replica { name, .. } in self.all() {
             self.0.context.stop.spawn(records::keep_telling(self.clone(), name));
         }

@@ -106,24 +106,6 @@ impl Replicas {
         self.place_change(Changed { row: Some(row), past, ..Changed::default() }).await.map(drop)
     }
 
-    /// Has every replica stop refusing a deleted room that we have joined again, or none could save a
-    /// copy of its events. One that is silent is told for as long as we run, and the room is not deleted anew.
-    pub(crate) fn note_rejoined(&self, room_id: &RoomId) {
-        self.reread_room_lists();
-        for replica in self.all() {
-            let (shared, room_id) = (self.0.clone(), room_id.clone());
-            self.0.context.stop.spawn(async move {
-                let changed = Changed { rejoined: Some(room_id.clone()), ..Changed::default() };
-                let tell = || shared.client.post(&replica.name, CHANGED_PATH).json(&changed).send();
-                let mut backoff = Backoff::new(&Timers::DEFAULT.retry);
-                while shared.rooms.require_not_deleted(&room_id).is_ok() && tell().await.is_err() {
-                    let pause = backoff.fail(&mut rand::rng());
-                    tokio::time::sleep(pause).await;
-                }
-            });
-        }
-    }
-
     /// Gets the remains of replaced rows off the disk in a moment, once for all who ask meanwhile.
     pub fn scrub_records_soon(&self) {
         let shared = self.0.clone();
@@ -140,6 +122,16 @@ impl Replicas {
         let body = serde_json::to_vec(&changed).map_err(JobError::internal)?;
         self.place_request(CHANGED_PATH, || body.into()).await
     }
+}
+
+/// Tells a replica that we have joined a deleted room again.
+pub(super) async fn tell_rejoined(
+    replicas: &Replicas,
+    replica: &ServerName,
+    room_id: &RoomId,
+) -> Result<(), ClientError> {
+    let changed = Changed { rejoined: Some(room_id.clone()), ..Changed::default() };
+    replicas.0.client.post(replica, CHANGED_PATH).json(&changed).send().await.map(drop)
 }
 
 /// Tells a replica of every change, also of those that no acknowledgement waits for.
