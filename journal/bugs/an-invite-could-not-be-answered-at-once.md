@@ -13,3 +13,6 @@
 **Cost.** With a `txn_id`, such a join gets 503 until the invite is here.
 
 **What the first fix got wrong.** A model that tested it found that any server in the room could have us sign a join for a user whom our copy had banned, by an invite that it never sent. Such a user now only waits for the events.
+
+**A newcomer.** The promise check showed the same on a server outside the room, with seed 631: the inviter itself had yet to save the invite. A client's refused join is tried once more after two seconds, if its user has an open invite.
+The test is `newcomer-accepts-an-invite-before-its-inviter-has-saved-it`. An inviter that is slower still refuses, and the user has to ask again.

@@ -256,7 +256,24 @@ def late_content_comes_with_limited():
     require(got == ["first", "second"] or got == ["second", "first"] and timeline["limited"], f"the client gets {got} without `limited`")
 
 
+@must_hold
+def newcomer_accepts_an_invite_before_its_inviter_has_saved_it():
+    """A server signs an invite, and its answer takes a second. Its user joins as soon as a sync shows that invite.
+    In the control the answer is not delayed."""
+    with set_up():
+        links = Links()
+        a, b = homeserver("A", links=links), homeserver("B", links=links)
+        Front(links, a, b).meddle = lambda _, body, forward: (forward(), time.sleep(b"invite_room_state" in body and not CONTROL))[0]
+        start_all([a, b])
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        Background(ada.do, room := ada.create(preset="private_chat"), "invite", bob)
+        require(within(20, lambda: room in bob.sync(1000)["invite"]), "the invite does not come")
+    bob.join(room)
+    ada.await_event(room, bob.say(room))
+
+
 run(light=[
+    newcomer_accepts_an_invite_before_its_inviter_has_saved_it,
     pages_fill_what_an_unavailable_sync_has_passed,
     late_content_comes_with_limited,
     client_s_join_is_finished_after_a_crash,

@@ -235,6 +235,29 @@ def later_policy_server_hides_no_earlier_message():
     require(set(shown.values()) == {2}, f"two messages got 200 while no policy server was in force. So many of them are shown: {shown}")
 
 
+def renewed_ban_outlasts_forks_around_its_renewal():
+    """A message from before a ban arrives while its moderator is demoted, so that the ban is reset where it is sent again.
+    Two more forks follow. In the control that first message does not come."""
+    room = PolicedRoom()
+
+    def fork(*parents):
+        event = room.old.event(room.id, "m.room.message", {"body": str(time.time())}, list(parents), room.auth, depth=100)
+        require(room.old.push(room.owner, [event]), "a message is not taken")
+        return event_id(event)
+
+    with set_up():
+        (moderator := Person(room.owner, "moderator")).join(room.id)
+        before, spammer = room.ada.set_level(room.id, moderator, 50), "@troll:nowhere.invalid"
+        moderator.do(room.id, "ban", spammer)
+        due = [] if CONTROL else [before]
+        room.policy.before_signing = lambda event: event["type"] == "m.room.member" and due and fork(due.pop())
+        demotion = room.ada.set_level(room.id, moderator, 0)
+        entry = lambda: room.ada.ask_in(room.id, "GET", f"state/m.room.member/{escape(spammer)}", format="event").json
+        require(within(20, lambda: entry().get("sender") == room.ada.id), "the ban is not sent again")
+        await_state(room.owner, room.id, last := fork(fork(entry()["event_id"], fork(demotion)), fork(before)))
+    require(room.owner.membership(room.id, spammer, last) == "ban", "the ban and its renewal are both reset")
+
+
 def require_no_spam_past(endpoint, lie):
     room = PolicedRoom(meddle=lambda asked, *_: (200, lie) if asked == endpoint and not CONTROL else None)
     with set_up():
@@ -530,6 +553,7 @@ run([resident_s_renewal_undoes_no_unban, slow_leave_voids_no_acknowledged_redact
      damaged_index_takes_no_room_from_a_user, damaged_index_gives_no_name_away, damage_makes_no_user_seem_to_have_left,
      page_omits_no_unanswered_message, denied_request_hides_nothing_for_good, later_policy_server_hides_no_earlier_message,
      member_obeys_a_policy_server_that_was_set_in_a_gap, refusal_outlasts_becoming_a_resident, refused_redaction_is_shown_nowhere,
+     renewed_ban_outlasts_forks_around_its_renewal,
      resident_cannot_pass_spam_off_as_signed, resident_cannot_say_that_the_policy_server_has_left,
      member_gives_an_old_redacted_message_by_its_id,
            member_gives_a_message_that_was_redacted_before_its_join, invited_name_can_be_registered_on_a_member], seconds=240)

@@ -149,7 +149,8 @@ class Excuses(Evidence):
     # A member's witnesses can refuse an event that another resident has taken. That refusal names it: promise 93.
 
     def refusal_names_its_event(self, refusal: Line, kept: set[str]) -> bool:
-        is_members = (refusal["server"], refusal["room"]) in self.memberships
+        server = refusal["server"]  # nobody reads a visitor's timeline, which alone shows a membership
+        is_members = (server, refusal["room"]) in self.memberships or server[0] == "V" and self.servers[server]["role"] in ("member", "default")
         return self.excuse("a member's refusal named its event", is_members and refusal["code"] == 403 and kept == {refusal["event"]})
 
     # Pages have events in the order of their arrival, so a heal can put older ones after one's own.

@@ -305,15 +305,21 @@ impl View for ResidentView<'_> {
         };
         let handed_over = self.handed_over(former, from.print, from.end).filter(|_| !fed.has_gap);
         let heads = fed.pending_join.map_or_else(|| fed.heads.clone(), |join| vec![join]);
-        let heads: Option<_> =
+        let heads: Option<Vec<_>> =
             heads.iter().map(|id| self.room.position(id).map(Position::index)).collect();
         Ok(handed_over.zip(heads).map(|((end, unseen), heads)| {
             let print = fingerprint(self.room, Position::new(end));
-            let late = unseen.into_iter().filter(|&it| it < end.min(to.end)).collect();
+            let late = BTreeSet::from_iter(unseen.into_iter().filter(|&it| it < end.min(to.end)));
+            let is_overtaken = fed.pending_join.is_none()
+                && !late.is_empty()
+                && heads.iter().any(|&head| {
+                    let mut past = Past::of(self.room, Position::new(head));
+                    late.iter().any(|&it| it < head && past.contains(self.room, Position::new(it)))
+                });
             Resumed {
                 from: Extent { end, print, heads, fed: None, ..to.clone() },
                 late,
-                is_limited: false,
+                is_limited: is_overtaken,
             }
         }))
     }

@@ -13,6 +13,7 @@ use roomstate_matrix::{Change, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
 use roomstate_node::rooms::remaining_without_us;
 use roomstate_node::{Draft, Priority, errors};
+use roomstate_protocol::Timers;
 use roomstate_users::JoinBasis;
 
 use self::interrupted::Attempt;
@@ -81,7 +82,14 @@ pub(super) async fn join(
         .get(&room_id)
         .filter(|it| it.is_whole() && server.members.in_charge(&room_id).is_none());
     let remaining = match &held {
-        Some(room) => room.run(Priority::Join, remaining_without_us).await?,
+        // A room that does not serve names nobody, and may begin to serve before the join is made.
+        Some(room) => {
+            room.wait_briefly_until_serving().await;
+            room.run(Priority::Join, |it| {
+                it.require_serving().and_then(|()| remaining_without_us(it))
+            })
+            .await?
+        }
         None => Vec::new(),
     };
     let is_in_room =
@@ -117,7 +125,14 @@ pub(super) async fn join(
         },
         false => {
             let attempt = Attempt::begin(&server, &room_id, &draft, &contacts).await?;
-            let outcome = join_as_newcomer(&server, &room_id, &draft, &contacts).await;
+            let mut outcome = join_as_newcomer(&server, &room_id, &draft, &contacts).await;
+            // An invite is shown once we have signed it, which is before its server puts it into the room.
+            if outcome.as_ref().is_err_and(|it| it.status == 403)
+                && !server.matrix.inviters(&room_id, &draft.sender).is_empty()
+            {
+                tokio::time::sleep(Timers::DEFAULT.matrix.invite_check).await;
+                outcome = join_as_newcomer(&server, &room_id, &draft, &contacts).await;
+            }
             server.spawn(finish_if_taken(server.clone(), attempt));
             outcome?
         }
