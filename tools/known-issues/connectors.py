@@ -105,6 +105,7 @@ def require_sync_like_pages(person, room):
     eventually(5, check)
 
 
+@must_hold
 def return_shows_no_message_that_evaded_a_ban():
     """Bob speaks beside his ban. Later he is unbanned and joins again. In the control he stays out."""
     with set_up():
@@ -127,6 +128,7 @@ def return_shows_no_message_that_evaded_a_ban():
     require_sync_like_pages(ada, room)
 
 
+@must_hold
 def message_of_a_lost_join_is_synced_once_it_counts():
     """Bob joins and speaks while Ada closes the room, so his join loses. She invites him, and he joins. In the control he does not."""
     with set_up():

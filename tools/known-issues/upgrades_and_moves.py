@@ -322,6 +322,7 @@ def new_join_ends_the_refusal_of_a_replica_that_was_down():
     require_alike(servers, room, event, 45)
 
 
+@must_hold
 def move_keeps_the_target_of_a_redacted_redaction_erased():
     """While B is down, a message in a room of version 10 is redacted, and so is its redaction. A is moved as events, and B comes back.
     Neither must give the words. In the control A only restarts."""

@@ -14,7 +14,7 @@ use super::extent::LARGEST_GAP;
 use super::own_copies::Left;
 use super::progress::{OWED, Progress, ids_of};
 use super::timeline::{has_had, prune};
-use super::{Inner, Member, TIMERS, View, links, outgoing};
+use super::{Inner, Member, TIMERS, View, links, outgoing, suspects};
 use crate::keys::Verified;
 use crate::policy_server::Approval;
 use crate::rooms::member_erasures;
@@ -209,8 +209,11 @@ fn end_timeline(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    handover: Handover,
+    mut handover: Handover,
 ) -> io::Result<()> {
+    // Clients have passed such a redaction without getting it.
+    let is_unjudged = |it: &(_, _)| it.1 == suspects::Reason::MayEvadeKick;
+    handover.is_limited |= suspects::all(member, database)?.iter().any(is_unjudged);
     let mut unseen = Vec::new();
     for id in handover.events {
         let is_new = match Row::of(member, database, &id)? {

@@ -14,6 +14,7 @@ use roomstate_federation::now;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
+use super::ending::Ending;
 use super::entries::{Entry, entry_of, position_of, store};
 use super::evasions::{self, Search};
 use super::progress::{Progress, SECOND_LOOKS};
@@ -35,7 +36,8 @@ pub(super) async fn keep_looking(member: &Member) {
     loop {
         let is_due = |View { second_looks, progress, .. }: &View| {
             let present = Some(((*second_looks)?, progress.head_ids()));
-            (progress.ending.is_none() && present != last).then_some(())
+            (matches!(progress.ending, None | Some(Ending::Removed(_))) && present != last)
+                .then_some(())
         };
         member.until(is_due).await;
         let mut took = Duration::ZERO;
@@ -56,6 +58,7 @@ impl Member {
         let mut evaders = Vec::new();
         for (reason, Entry { event, is_unmerged, .. }) in listed {
             match reason {
+                _ if progress.ending.is_some() && reason != Reason::MayEvadeKick => waits = true,
                 Reason::Restricts if is_unmerged => waits = true,
                 Reason::Restricts => restrictions.push(event.pdu),
                 Reason::Withheld | Reason::Hidden
@@ -74,11 +77,12 @@ impl Member {
         asked.extend(self.allowed_again(progress, evaders).await?);
         asked.sort_by_key(|(_, it)| (it.record.height, it.pdu.id()));
         let events = asked.iter_mut().map(|(_, event)| event).collect();
-        let mut reaches = self.have_judged(&progress.head_ids(), events).await?;
+        let heads = progress.last_readable.as_ref().map_or(progress.head_ids(), |it| it.0.clone());
+        let mut reaches = self.have_judged(&heads, events).await?;
         if !reaches.is_empty() {
-            let (state, events) =
-                (progress.parsed_state_hash()?, asked.iter().map(|it| &it.1).collect());
-            self.limit_to_cited_levels((&progress.at(), state), events, &mut reaches).await?;
+            let (at, state) = progress.last_state().ok_or(MemberError::Stopping)?;
+            let events = asked.iter().map(|it| &it.1).collect();
+            self.limit_to_cited_levels((&at, state), events, &mut reaches).await?;
         }
         let seen = view.second_looks;
         self.write(move |member, database, view| {

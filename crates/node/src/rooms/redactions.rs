@@ -232,8 +232,15 @@ fn present_reach(room: &mut LiveRoom, user: &str) -> Result<Reach, JobError> {
     if !present.is_joined(user)? || present.check_not_shut_out(server).is_err() {
         return Ok(Reach::Nobody);
     }
+    // A reset may have undone its kick or ban.
+    let state = present.state()?;
+    if let Some(join) = room.get(state, MEMBER, user).and_then(|id| room.position(&id))
+        && room.present().limiting_removal(join, |_| true)?.is_some()
+    {
+        return Ok(Reach::Nobody);
+    }
     let reach = |levels| Levels { levels, create: &create }.reach(user);
-    let levels = present.settings(POWER_LEVELS)?;
+    let levels = room.present().settings(POWER_LEVELS)?;
     Ok(levels.iter().map(|it| reach(Some(it))).min().unwrap_or_else(|| reach(None)))
 }
 

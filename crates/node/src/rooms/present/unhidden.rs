@@ -115,8 +115,14 @@ impl Present<'_> {
         if self.unhidden(states, self.room.end()).is_empty() {
             return Ok(());
         }
+        self.note_unhiding(self.room.len())
+    }
+
+    /// Tells whoever follows the timeline from a log of this length that it lacks something earlier.
+    pub(in crate::rooms) fn note_unhiding(&mut self, length: usize) -> Result<(), JobError> {
         let mut lengths: Vec<usize> = read(self.room, TABLE, UNHIDINGS_KEY)?;
-        lengths.push(self.room.len());
+        lengths.push(length);
+        lengths.dedup();
         lengths.drain(..lengths.len().saturating_sub(MAX_UNHIDINGS_KEPT));
         write(self.room, TABLE, UNHIDINGS_KEY, &lengths)
     }

@@ -119,8 +119,13 @@ impl Hiding {
         for (id, target) in Vec::from_iter(woken.map(|(id, target)| (*id, *target))) {
             if room.position(&id).map(|it| room.reach_at(it)).transpose()? != Some(None) {
                 room.log_mut().delete(HIDING_TABLE, id.as_bytes())?;
+                let was_hidden = room.event(&target)?.is_some_and(|it| !it.is_whole());
                 room.stop_hiding_for(&id, &target);
                 self.targets.remove(&id);
+                if room.event(&target)?.is_some_and(|it| it.is_whole() && was_hidden) {
+                    let length = room.len() - usize::from(room.position(&id).is_some());
+                    room.present().note_unhiding(length)?;
+                }
             }
         }
         Ok(())
