@@ -221,6 +221,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stand-in for a member acknowledged a further user's repeated join without a copy](bugs/a-stand-in-acknowledged-a-repeated-join-alone.md).
 - [Forgetting a join was confirmed without a copy](bugs/forgetting-a-join-was-confirmed-without-a-copy.md).
 - [One of a room's notaries alone could mislead a member](bugs/one-notary-s-word-decides.md).
+- [One of three notaries could stop a member's sends or pages, double a message, or have one erased](bugs/one-of-three-notaries-could-stop-a-member.md).
+- [A member handed its messages to a server that the ACL denies](bugs/a-member-handed-its-messages-to-a-denied-server.md).
 - [A member's pages showed a message that evaded the first of two bans](bugs/a-member-s-pages-showed-what-evaded-the-first-of-two-bans.md).
 - [A kicked member told an invited user that it had left](bugs/a-removed-member-merged-a-leave-with-its-descendant.md).
 - [A server that stood in for a member stopped needing a second disk when its user joined again](bugs/a-stand-in-stopped-being-one-after-a-new-join.md).

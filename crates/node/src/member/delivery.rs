@@ -140,7 +140,8 @@ impl Member {
         witnesses.retain(|name| !self.services.convictions.is_convicted(name));
         let mut requests =
             Requests::new(witnesses, at_once, |witness| self.hand_to(witness, events, committed));
-        let (mut savers, mut refusals) = (Vec::new(), Vec::<Refusal>::new());
+        let (mut savers, mut refusals, mut unseconded) =
+            (Vec::new(), Vec::<(ServerName, Refusal)>::new(), None);
         let mut failure = "the witnesses do not agree".to_owned();
         while !self.policy.is_met_by(&savers) {
             match requests.next().await {
@@ -148,13 +149,17 @@ impl Member {
                     self.note_saved(witness.clone(), events).await?;
                     savers.push(witness);
                 }
-                Some((_, Ok(Some(refusal)))) => {
-                    refusals.push(refusal.clone());
-                    let alike = refusals.iter().filter(|it| it.event == refusal.event);
-                    if alike.clone().count() >= self.policy.threshold() {
-                        let is_invalid = alike.clone().all(|it| it.is_invalid);
-                        return Ok(Outcome::Refused(Refusal { is_invalid, ..refusal }));
+                Some((witness, Ok(Some(refusal)))) => {
+                    refusals.push((witness, refusal.clone()));
+                    let alike = refusals.iter().filter(|it| it.1.event == refusal.event);
+                    let refusers = Vec::from_iter(alike.clone().map(|it| it.0.clone()));
+                    let is_invalid = alike.clone().all(|it| it.1.is_invalid);
+                    let outcome = Outcome::Refused(Refusal { is_invalid, ..refusal });
+                    if self.policy.acknowledge(&refusers) {
+                        return Ok(outcome);
                     }
+                    // One notary's refusal counts only once all the others have failed.
+                    unseconded = self.policy.is_met_by(&refusers).then_some(outcome);
                     requests.ask_the_rest();
                 }
                 Some((witness, Err(error))) => {
@@ -162,7 +167,7 @@ impl Member {
                     tracing::debug!(room = %self.room_id(), "{failure}");
                     requests.note_failure(witness, &error);
                 }
-                None => return Err(MemberError::Unanswered(failure)),
+                None => return unseconded.ok_or(MemberError::Unanswered(failure)),
             }
         }
         tracing::debug!(room = %self.room_id(), ?savers, "delivered");

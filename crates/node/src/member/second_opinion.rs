@@ -9,9 +9,10 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use roomstate_certificate::Policy;
 use roomstate_event::{ServerName, server_of};
-use roomstate_federation::ClientError;
+use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::wire::{AncestryRequest, JoinedUserRequest};
 use roomstate_protocol::join::ChosenBy;
+use roomstate_room::SERVER_ACL;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -19,10 +20,10 @@ use tokio::time::{sleep, timeout};
 use super::outgoing::Outgoing;
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS};
-use crate::rooms::membership_of;
+use crate::rooms::{acl_allows, membership_of};
 use crate::{JobError, room_path};
 
-/// Notaries that differ in so many periods of `member_patience` in a row do not merely lag.
+/// Notaries that differ in so many periods of `member_patience`, with no long calm between them, do not merely lag.
 const LASTING_PERIODS: usize = 3;
 
 impl Inner {
@@ -56,11 +57,14 @@ impl Inner {
 
     /// Waits until the notaries have contradicted each other for longer than an event takes to spread.
     pub(crate) async fn until_notaries_differ(&self) {
-        let mut periods = 0;
+        let (mut periods, mut last) = (0, now().time);
         while periods < LASTING_PERIODS {
             sleep(TIMERS.feed.member_patience).await;
             let have_differed = std::mem::take(&mut self.contacts.lock().have_notaries_differed);
-            periods = if have_differed { periods + 1 } else { 0 };
+            if have_differed {
+                let was_calm = now().since(last) > *TIMERS.join.cross_check.end();
+                (periods, last) = (if was_calm { 1 } else { periods + 1 }, now().time);
+            }
         }
     }
 }
@@ -96,20 +100,24 @@ impl Member {
         }
     }
 
-    /// Refuses unless our state proves that a server has a user in the room.
+    /// Refuses unless our state proves that a server has a user in the room, and passes its ACL.
     pub(super) async fn require_joined_user(&self, server: &ServerName) -> Result<(), ClientError> {
         let progress = self.view.borrow().progress.clone();
         let request = JoinedUserRequest { heads: progress.head_ids(), server: server.clone() };
         let request = self.post(server, "joined_user", &request).max_response_bytes(4 << 10);
         let user: Option<String> = request.send().await?.json().await?;
-        let entry = async {
+        let entries = async {
             let key = ("m.room.member".into(), user.filter(|it| server_of(it) == Some(server))?);
             let state_hash = progress.parsed_state_hash().ok()?;
-            self.proven_entries(&progress.at(), state_hash, &[key]).await.ok()?.pop()
+            let (by, acl) = (key.1.clone(), (SERVER_ACL.into(), String::new()));
+            (!progress.unmerged_bans.contains_key(&by)).then_some(())?;
+            self.proven_entries(&progress.at(), state_hash, &[key, acl]).await.ok()
         };
-        match entry.await.and_then(|it| membership_of(&it).map(|it| it == "join")) {
-            Some(true) => Ok(()),
-            _ => Err(JobError::unavailable("it has no user in the room").into()),
-        }
+        let entries = entries.await.unwrap_or_default();
+        let is_in = entries.iter().any(|it| membership_of(it).as_deref() == Some("join"))
+            && entries
+                .iter()
+                .all(|it| it.event_type() != SERVER_ACL || acl_allows(it.content(), server));
+        is_in.then_some(()).ok_or_else(|| JobError::unavailable("it is not in the room").into())
     }
 }

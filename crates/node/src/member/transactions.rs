@@ -191,10 +191,12 @@ impl Member {
             sent = ask(&self.services, (&self.policy, Some(self)), self.room_id(), from) => sent?,
         };
         transactions.append(&mut old_transactions);
+        has_more &= next != from;
         if let Some(second) = Box::pin(self.second_answer::<Sent>(&witness, ("sent", &from))).await
         {
             transactions.extend(second.transactions.into_iter().chain(second.old_transactions));
-            has_more |= second.has_more;
+            self.contacts.lock().have_notaries_differed |= has_more != second.has_more;
+            has_more |= second.has_more && second.next != from;
         }
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
             let mut events = unmarked(member, database)?;

@@ -146,12 +146,19 @@ impl Member {
             for _ in 0..self.policy.threshold() {
                 let asking = self.ask_in_order(witnesses.clone(), TIMERS.join.join_doubt, ask);
                 let (witness, kicks) = asking.await.ok()?;
-                witnesses.retain(|it| *it != witness);
+                witnesses.retain(|it| self.policy.families.are_independent(it, &witness));
                 named.extend(kicks);
             }
-            Some(named)
+            Some(())
         };
-        timeout(TIMERS.feed.member_gap_hedge, asking).await.ok().flatten()
+        timeout(TIMERS.feed.member_gap_hedge, asking).await.ok()??;
+        if self.chosen_by() == roomstate_protocol::join::ChosenBy::Room {
+            let second = self.ask_in_order(witnesses, TIMERS.join.join_doubt, ask);
+            if let Ok(Ok((_, kicks))) = timeout(TIMERS.feed.member_hedge, second).await {
+                named.extend(kicks);
+            }
+        }
+        Some(named)
     }
 
     /// The kicks and bans that one witness holds against some redactions, proven.
