@@ -81,11 +81,12 @@ fn a_helper_and_a_second_notary_cannot_outvote_the_contact_that_has_named_that_h
 #[test]
 fn a_contact_that_hides_a_notary_or_the_room_s_size_costs_no_wait_for_the_history() {
     for hidden in [vec![], vec!["dead"]] {
-        let world = with_notary(resident(50)).server("dead", failing(Failure::TimedOut, honest(0)));
+        let world = with_notary(resident(50))
+            .server("dead", failing(Failure::Unreachable("refused".into()), honest(0)));
         let run = (world.contact("liar", Script { notaries: hidden, ..liar(5) }))
             .contact("c", Script { notaries: vec!["dead", "n"], ..resident(60) })
             .run();
-        assert!(run.sender() == "c" && (3000..3150).contains(&run.ms), "{}", run.ms);
+        assert!(run.sender() == "c" && run.ms < 150, "{}", run.ms);
     }
 }
 
