@@ -6,7 +6,7 @@
 
 **Cause.** A stuck resident offered no parents to others, but still used them itself. [We had chosen that](../old-parents.md), so that nobody could silence it.
 
-**Fix.** No event is made or saved while a server that the operator chose has shown events that do not resolve here. A send first waits up to five seconds for them. One table in `crates/node/src/rooms/outdated/` says which doubt stops which act. A leave or a ban on old parents does the same harm, so neither is exempt.
+**Fix.** No event is made or saved while a server that the operator chose has shown events that do not resolve here. A send first waits up to five seconds for them. One table in `crates/node/src/rooms/outdated.rs` says which doubt stops which act. A leave or a ban on old parents does the same harm, so neither is exempt.
 
 **Test.** The scenario `stuck-resident-s-message-resets-nothing-on-synapse` in `tools/known-issues`. `stuck::a_resident_makes_no_event_of_any_kind_until_it_has_what_its_matrix_contact_has_sent`.
 

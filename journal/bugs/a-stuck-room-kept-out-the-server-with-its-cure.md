@@ -18,6 +18,7 @@ None of the losers was built.
 The first version handed out whole events. A tester then read the words of a message whose redaction was parked beside it. The copies are now redacted,
 which is enough to resolve them, and the words follow once this server has the room.
 
-## What remains
+## Newcomers
 
-A server that was never a known resident of the room is not asked. The residents say that they are stuck, and name the events, which the operator can post to them.
+A server that was never a known resident was still not asked. Now one is that would have got a template, had no posted event waited. It learns only the IDs that posted events lack, and nothing else is taken from it.
+The scenario is `stuck-room-asks-the-newcomer-that-has-its-missing-event`. It costs up to eight requests every eight seconds while the room is stuck.

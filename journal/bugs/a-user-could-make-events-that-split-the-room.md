@@ -12,8 +12,11 @@
 
 **Cost.** A member asks a resident for the ACL before it redacts an event that it has not stored. A user of Synapse can still redact the power levels, and the two then differ until somebody sends them again.
 
-**Still open.** The scenario `power-levels-that-synapse-redacts-split-no-room` shows that. Two ways were considered, and neither was built.
+## When Synapse's user redacts them
 
-- Sending the levels again unasked. That event could win against a concurrent demotion, and an invite can come before it.
-- Judging by the stripped levels once their redaction is an ancestor. A redaction is in no state, so the step function, the seals and every certificate would need a new input, under a new rule set.
-  And it would only narrow the split: Synapse goes by whether the redaction had *arrived*, so for an invite beside the redaction no function of the graph gives its verdict.
+We now send the levels again at once. That had been put aside because the new event could win against a concurrent demotion. It cannot if it is applied first, so it is sent only by a user whom nobody outranks, and with the original's timestamp.
+The scenario is `power-levels-that-synapse-redacts-are-sent-again`. It costs an event that nobody has asked for.
+
+**Still open.** An invite that comes before the new levels, or in a room whose highest user is not ours, still splits the room: `power-levels-that-synapse-redacts-split-no-room`.
+Synapse judges that invite by whether the redaction had arrived, so two Synapses can differ too. No function of an event's ancestors agrees with both.
+Judging by the stripped levels once their redaction is an ancestor would thus only narrow the split. It was not built, since the step function, the seals and every certificate would need a new input, under a new rule set.

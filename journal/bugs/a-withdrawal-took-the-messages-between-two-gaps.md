@@ -12,4 +12,8 @@
 
 **Cost.** To be rid of all of a source's word, withdraw its first assumption.
 
-**Still open.** If the source has purged the event at a withdrawn assumption, the events that rested on it can only be had by ID, until a state is assumed there by hand.
+## If the source has purged that point
+
+An undelivered topic then left the state for good. Our undelivered events now get the source's later state, as they do beside a state that is assumed by hand: `withdrawal-keeps-an-entry-whose-past-the-source-has-purged`.
+
+Messages that were delivered, and that the source has purged since, lie within the new gap. They can be had by ID, and are shown again once a state is assumed there by hand.

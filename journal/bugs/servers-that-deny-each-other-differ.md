@@ -22,11 +22,11 @@ honest one. These attempts to make the honest two agree all fail in that other r
 | Take its ACL into the state, and not obey it | Other servers obey it and shut us out. We would also have to take all its later events, so it would not be denied |
 | Ask a third server which came first | If neither denies that server, it brings both ACLs across already. If one does, it is a party |
 
-For the same reason a server that still has another source raises no doubt. Otherwise one denied administrator could stop every witness of a room, and so all its members, for as long as
-it liked: a creator cannot be demoted. Either the denial holds or the honest case is flagged there, and we keep the denial.
+At first a server that still had another source raised no doubt, since one denied administrator could then have stopped every witness of a room. The flag has since ceased to gate anything.
+So it is now false while the ACL denies any joined server that may set the ACL. That ends when its users are demoted or removed. For a creator in version 12 it lasts as long as the denial.
 
 **Test.** `converging::servers_that_deny_each_other_are_both_in_doubt_until_they_lift_that`, `a_server_that_denies_the_one_that_bans_it_is_in_doubt_alone` and
-`a_denied_server_raises_no_doubt_beside_another_resident_or_once_it_is_demoted`. For the rest, `two-servers-that-deny-a-third-say-that-they-differ` in `tools/known-issues` is expected to fail.
+`a_denied_administrator_raises_doubt_beside_another_resident_until_it_is_demoted`, and the scenario `two-servers-that-deny-a-third-say-that-they-differ`.
 
 **Cost.** A denied server with the power to set ACLs can put a server in doubt that has no other source, until it is demoted or `roomstate accept-loss` dismisses it for that run. A contact
 that we have removed gets one request after pauses that grow to 30 seconds. A new table, `denials`.

@@ -4,7 +4,15 @@ import time
 
 from lib.federation import ACCOMPLICE, HONEST, Server, in_room, require_alike, start_all
 from lib.members import Links
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit, throughout
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+)
 
 
 def close(server, room):
@@ -49,7 +57,7 @@ def resident_that_has_missed_a_ban_lets_nobody_back_in():
     require_shut_out(banned, room)
 
 
-@stated_limit
+@must_hold
 def two_servers_that_deny_a_third_say_that_they_differ():
     """A and B each set an ACL that denies the other, while that is down, and C is on A's side. A must agree with B, or say `caught_up: false`.
     In the control the ACLs deny nobody."""

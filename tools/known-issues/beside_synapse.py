@@ -172,7 +172,7 @@ def synapse_gets_everything_across_outages_purges_and_withdrawals():
     eventually(100, check)
 
 
-def follow_into_forged_state():
+def follow_into_forged_state(name_of=lambda _: Hostile().user):
     def answer(path, _):
         if "/make_leave/" in path:
             return {"room_version": "12", "event": {"prev_events": [event_id(tip)]}}
@@ -189,7 +189,7 @@ def follow_into_forged_state():
         demoted = [server.send(room, "m.room.power_levels", {"users": {}}, state_key=""), auth[1]]
         lost, state = [event_id(source.message(room, demoted[:1], demoted))], entries(server, room)
         forged = source.event(room, "m.room.power_levels", {"users": {source.user: 50}}, lost, [demoted[0], state["m.room.member", server.user]],
-                              state_key="", depth=20, sender=server.user)
+                              state_key="", depth=20, sender=name_of(server))
         state |= {} if CONTROL else {("m.room.power_levels", ""): event_id(forged)}
         tip, source.answer = source.event(room, "m.room.message", {}, lost, demoted, depth=21), answer
         source.push(server, [tip])
@@ -197,8 +197,15 @@ def follow_into_forged_state():
     return server, source, room, auth, precious, tip, forged
 
 
+@must_hold
 def source_cannot_forge_our_user_s_power_levels():
     """The state after a gap has power levels in the name of A's user, which A has never signed. In the control it is the true one."""
+    server, _, room, *_, forged = follow_into_forged_state(lambda server: server.user)
+    require(event_id(forged) not in entries(server, room).values(), "A's state has the forged power levels")
+
+
+def source_cannot_forge_a_third_server_s_power_levels():
+    """The same in the name of a third server."""
     server, _, room, *_, forged = follow_into_forged_state()
     require(event_id(forged) not in entries(server, room).values(), "A's state has the forged power levels")
 
@@ -227,6 +234,7 @@ def withdrawal_shows_no_message_of_a_banned_server():
     throughout(2, lambda: require(event_id(spam) not in {it["event_id"] for it in scrollback(server, room)}, "the banned user's message is shown"))
 
 
+@must_hold
 def stuck_room_asks_the_newcomer_that_has_its_missing_event():
     """A is stuck for a posted event whose parent was posted to B, which has never held the room and now joins. In the control A has both."""
     with set_up():
@@ -628,6 +636,6 @@ run([event_sent_before_a_crossing_is_kept, gap_hides_no_earlier_messages, backlo
      gap_is_crossed_although_one_user_was_kicked_in_it, synapse_is_sent_to_again_after_its_kick_has_failed,
      backlog_reaches_a_synapse_with_its_default_limits, event_sent_in_a_partition_outlasts_the_crossing,
      source_cannot_forge_our_user_s_power_levels, waiting_redaction_hides_its_target, withdrawal_shows_no_message_of_a_banned_server,
-     stuck_room_asks_the_newcomer_that_has_its_missing_event,
+     stuck_room_asks_the_newcomer_that_has_its_missing_event, source_cannot_forge_a_third_server_s_power_levels,
      message_sent_in_a_partition_reaches_synapse_after_the_crossing,
      synapse_gets_everything_across_outages_purges_and_withdrawals, withdrawal_keeps_the_messages_between_two_gaps], seconds=240)

@@ -285,17 +285,25 @@ def invite_by_synapse_ends_with_a_third_server_s_ban():
     require(within(60, lambda: bob.sync(1000) and bob.places[room] != "invite"), "after 60 s the client still has the invite")
 
 
-def power_levels_that_synapse_redacts_split_no_room():
+@must_hold
+def power_levels_that_synapse_redacts_are_sent_again():
+    """Like the next, but A's user has the highest level."""
+    power_levels_that_synapse_redacts_split_no_room(is_outranked=False)
+
+
+def power_levels_that_synapse_redacts_split_no_room(is_outranked=True):
     """In a private room of version 10, a moderator on Synapse redacts the power levels, and then invites a friend, which it may not.
-    In the control it redacts a message."""
+    No user of A's has as high a level. In the control it redacts a message."""
     with set_up():
         a, s = homeserver("A").start(), synapse()
         ada, sam, friend = person(a, "ada"), person(s, "sam"), person(s, "friend")
         room = ada.create(room_version="10", preset="private_chat", invite=[sam.id], power_level_content_override={"invite": 100})
         sam.join(room, a)
-        levels, message = ada.set_level(room, sam, 50), ada.say(room)
+        levels = ada.set_level(room, sam, 50)
+        levels, message = ada.set_level(room, ada, 0) if is_outranked else levels, ada.say(room)
         sam.await_event(room, message)
         ada.await_event(room, sam.redact(room, message) if CONTROL else (sam.redact(room, levels), sam.say(room))[1])
+        time.sleep(5)
         sam.ask_in(room, "POST", "invite", {"user_id": friend.id})
         friend.ask("POST", f"join/{escape(room)}", {})
         ada.await_event(room, sam.say(room))
@@ -306,7 +314,7 @@ def power_levels_that_synapse_redacts_split_no_room():
     eventually(10, check)
 
 
-run([invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
+run([power_levels_that_synapse_redacts_are_sent_again, invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
      redacted_acl_shuts_nobody_out, redacted_power_levels_split_no_room, acl_without_allow_can_be_mended,
      declined_invite_ends_for_the_client, alias_outlasts_its_server_s_users, returning_client_learns_of_a_ban,
      room_without_a_name_has_heroes, dead_alias_blocks_no_change, synapse_s_rate_limit_is_a_wait, own_message_is_known_after_a_restart,

@@ -24,12 +24,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Matrix;
-use super::outbox;
+use super::outbox::{self, guess_place};
 use super::roster::{Follower, Roster, Share, roster, store_follower};
 
 /// How many followers one room may have.
 pub(super) const MAX_FOLLOWERS: usize = 4096;
-/// A follower that we learn of late gets what is due to it among this many of the newest events.
+/// A follower that we learn of late gets what is due to it among this many of the newest events, and
+/// our older ones if it lacks them.
 pub(super) const LOOK_BACK: usize = 1024;
 /// How many residents are told of a new follower at once. Its join is answered when one has heard.
 const TOLD_AT_ONCE: usize = 3;
@@ -60,9 +61,10 @@ pub(super) fn add_followers(
         let Some(first) = first.filter(|_| added.len() < places) else { continue };
         let former = roster(room)?.former.get(&name).copied();
         let dealt_with = former.and_then(|id| room.position(&id));
-        let after =
-            room.id_at(dealt_with.into_iter().fold(last_known_at(room, first), Position::max));
-        store_follower(room, &name, Follower::new(Share::OwnEvents, after))?;
+        let known =
+            room.prev_events_at(first).chain(dealt_with).fold(Position::FIRST, Position::max);
+        let follower = guess_place(room, known, known.max(room.end().back(LOOK_BACK)));
+        store_follower(room, &name, follower)?;
         added.push(name);
     }
     Ok(added)
@@ -274,7 +276,10 @@ pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
                     add_followers(room, origins, true)
                 };
                 let (matrix, added) = (matrix.clone(), room.clone());
-                room.spawn(async move { drop(follow_with(&matrix, &added, add_followers).await) });
+                room.spawn(async move {
+                    let _ = follow_with(&matrix, &added, add_followers).await;
+                    let _ = matrix.author.renew_redacted_levels(&added).await;
+                });
             }
             Some(_) => {}
         }

@@ -1,9 +1,11 @@
 //! Servers that are out of a room as far as we know, and may be owed events all the same.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use roomstate_event::{ServerName, server_of};
-use roomstate_federation::HostPort;
+use roomstate_federation::{HostPort, now_ms};
 use roomstate_node::rooms::{has_unmet_servers, idle};
 use roomstate_node::{JobError, LiveRoom, RoomHandle};
 use roomstate_protocol::Timers;
@@ -12,10 +14,13 @@ use tokio::time::sleep;
 
 use super::Matrix;
 use super::followers::{LOOK_BACK, add_followers, follow_with};
-use super::roster::{Follower, Share, roster, store_follower};
+use super::outbox::guess_place;
+use super::roster::{MAX_FORMER, roster, store_follower};
 
 /// A room's file that lacks its row is new since the last look.
 const TABLE: &str = "removed servers recalled";
+/// A server that one of our users has removed within this time is told again, however much has come since.
+const RECENT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Takes a former follower back when a merge has undone its removal. It never saw itself out of the
 /// room, so no join tells of that.
@@ -41,7 +46,10 @@ pub(super) fn recall_removed(room: &mut LiveRoom) -> Result<Vec<ServerName>, Job
     } else if !has_unmet_servers(room)? {
         return Ok(Vec::new());
     }
-    let first = room.end().back(LOOK_BACK);
+    let (newest, now) = (room.end().back(LOOK_BACK), now_ms());
+    let is_recent = |it: &Position| {
+        *it >= newest || u128::from(now.abs_diff(room.timestamp_at(*it))) < RECENT.as_millis()
+    };
     let is_foreign =
         |it: &Position| server_of(room.sender_at(*it)) != Some(&room.context.settings.name);
     let removed = |it: Position| {
@@ -49,16 +57,24 @@ pub(super) fn recall_removed(room: &mut LiveRoom) -> Result<Vec<ServerName>, Job
         let removes = matches!(room.membership_at(it)?, Membership::Leave | Membership::Ban);
         server_of(user)
             .filter(|name| removes && HostPort::parse(name).is_some())
-            .map(ServerName::from)
+            .map(|name| (ServerName::from(name), it))
     };
-    let names =
-        BTreeSet::from_iter(first.until(room.end()).skip_while(is_foreign).filter_map(removed));
-    let (place, mut added) = (Follower::new(Share::OwnEvents, room.id_at(first)), Vec::new());
-    for name in names {
+    let removals = room.all_positions().skip_while(is_foreign).filter(is_recent);
+    // Without an event of ours before it, a removal among the newest has left nothing to send.
+    let first_own = newest.until(room.end()).find(|it| !is_foreign(it));
+    let removals = removals.filter(|it| !is_foreign(it) || first_own.is_some_and(|own| own < *it));
+    let mut removals = Vec::from_iter(BTreeMap::from_iter(removals.filter_map(removed)));
+    removals.sort_unstable_by_key(|it| Reverse(it.1));
+    let mut added = Vec::new();
+    for (name, removal) in removals {
+        if removal < newest && added.len() >= MAX_FORMER {
+            break;
+        }
         let (context, known) = (room.context.clone(), roster(room)?);
         let is_ours = name == context.settings.name || context.settings.is_replica(&name);
         let is_known = known.has_met(&name) || known.former.contains_key(&name);
         if !is_ours && !is_known && !room.present().is_in_room(&name)? {
+            let place = guess_place(room, Position::FIRST, newest.min(removal.back(1)));
             store_follower(room, &name, place)?;
             added.push(name);
         }

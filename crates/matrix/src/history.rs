@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
@@ -66,6 +67,11 @@ pub(super) async fn backfill(
     let values = |name| query.iter().filter(move |it| it.0 == name).map(|it| &it.1);
     let limit = values("limit").next().and_then(|it| it.parse().ok());
     let limit = limit.ok_or_else(|| MatrixError::invalid_param("`limit` must be a count"))?;
+    // Synapse stops paging back after five answers of 4xx, and leaves a server alone after one of 5xx.
+    if matrix.members.taking_part(&room_id).is_some() && !asker.is_roomstate {
+        let advice = "this server is only a member of that room: ask another";
+        return Err(MatrixError::new(StatusCode::MULTIPLE_CHOICES, "M_NOT_FOUND", advice));
+    }
     let (room, from) = (matrix.room(&room_id)?, well_formed(values("v")));
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
     let pdus = copies(&room, asker.sender(), Priority::Bulk, walk).await?;

@@ -55,7 +55,7 @@ use roomstate_node::witness::{Convictions, WitnessClient};
 use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
 use serde_json::{Value, json};
 
-pub use self::assuming::stranded_beside;
+pub use self::assuming::{has_undelivered_setting, stranded_beside};
 pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};

@@ -13,7 +13,7 @@ const TABLE: &str = "followers";
 const TAKEN_TABLE: &str = "taken";
 const MAX_TAKEN: usize = 4096;
 const FORMER_TABLE: &str = "former followers";
-const MAX_FORMER: usize = 256;
+pub(super) const MAX_FORMER: usize = 256;
 
 /// Which events a follower gets from us.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
@@ -33,11 +33,14 @@ pub(super) struct Follower {
     /// Whether a withdrawal has put that place back, to before events that were dealt with.
     #[serde(default)]
     pub is_rewound: bool,
+    /// Whether that place is a guess, and the follower has yet to be asked what it lacks from before it.
+    #[serde(default)]
+    pub is_guessed: bool,
 }
 
 impl Follower {
     pub fn new(share: Share, after: EventId) -> Self {
-        Self { share, after, is_rewound: false }
+        Self { share, after, is_rewound: false, is_guessed: false }
     }
 }
 

@@ -431,7 +431,7 @@ fn a_server_that_denies_the_one_that_bans_it_is_in_doubt_alone() {
 }
 
 #[test]
-fn a_denied_server_raises_no_doubt_beside_another_resident_or_once_it_is_demoted() {
+fn a_denied_administrator_raises_doubt_beside_another_resident_until_it_is_demoted() {
     let mut scene = residents_on_two_hosts(100);
     scene.add_resident(0);
     scene.converge();
@@ -440,13 +440,14 @@ fn a_denied_server_raises_no_doubt_beside_another_resident_or_once_it_is_demoted
     deny(&scene, 1, &["127.0.0.1"]);
     scene.converge_among(&[0, 2]);
     scene.split(&[]);
-    eventually(|| says(&scene, 1, false) && says(&scene, 0, true));
+    eventually(|| says(&scene, 1, false));
+    throughout_the_wait(|| assert!(says(&scene, 0, false) && says(&scene, 2, false)));
+    scene.set_power(0, json!({}));
+    eventually(|| says(&scene, 0, true) && says(&scene, 2, true));
     scene.residents[2].kill();
     eventually(|| says(&scene, 0, false));
     scene.residents[2].start();
     eventually(|| says(&scene, 0, true));
-    scene.residents[2].kill();
-    scene.set_power(0, json!({}));
     throughout_the_wait(|| assert!(says(&scene, 0, true)));
 }
 

@@ -263,7 +263,7 @@ impl<'a> Scene<'a> {
     }
 }
 
-fn entries(answer: &Value) -> Result<BTreeSet<String>> {
+pub fn entries(answer: &Value) -> Result<BTreeSet<String>> {
     let state: Vec<[String; 3]> = serde_json::from_value(answer["state"].clone())?;
     Ok(state.into_iter().map(|[.., id]| id).collect())
 }

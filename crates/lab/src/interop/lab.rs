@@ -62,12 +62,21 @@ impl<'a> Lab<'a> {
         let notary = Resident::start(binary, folder, new_key(LOCALHOST, &mut random)?, &[])?;
         let (key, mut settings) =
             (new_key(LOCALHOST, &mut random)?, synapse::trusting(&notary.key));
-        let proxy = network.connect(key.server())?;
-        settings["https_proxy"] = proxy.split_once('=').context("no proxy")?.1.into();
+        settings["https_proxy"] = proxy_for(&network, &key)?;
         let synapse = Synapse::start(python, &folder.join("synapse"), key, settings)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (folder, random) = (folder.into(), Mutex::new(random));
         Ok(Self { args, version, binary, folder, synapse, notary, network, apart, random, runtime })
+    }
+
+    /// A further Synapse on the same network, which may keep its default limits on other servers' requests.
+    pub fn further_synapse(&self, has_rate_limits: bool) -> Result<Synapse> {
+        let (key, mut settings) = (self.key()?, synapse::trusting(&self.notary.key));
+        settings["https_proxy"] = proxy_for(&self.network, &key)?;
+        if has_rate_limits {
+            settings["rc_federation"] = json!({});
+        }
+        Synapse::start(self.synapse.python(), &self.folder.join("further"), key, settings)
     }
 
     /// A key, whose server name is a free address.
@@ -163,6 +172,10 @@ pub fn trial_client(key: &SigningKey) -> Result<Client> {
     let trial =
         ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
     Ok(Client::new(key.clone(), &trial)?)
+}
+
+fn proxy_for(network: &Network, key: &SigningKey) -> Result<Value> {
+    Ok(network.connect(key.server())?.split_once('=').context("no proxy")?.1.into())
 }
 
 fn new_key(host: &str, random: &mut ChaCha8Rng) -> Result<SigningKey> {

@@ -17,6 +17,7 @@ mod policy;
 mod queries;
 mod reaching;
 pub(crate) mod synapse;
+mod under_load;
 mod user;
 
 use std::path::PathBuf;
@@ -46,6 +47,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("across-gaps", assumed::unattended),
     ("diff", diff::with_synapse),
     ("attested", attested::every_gap),
+    ("under-load", under_load::outages_purges_and_withdrawals),
 ];
 
 /// Arguments of `roomstate-lab interop`.

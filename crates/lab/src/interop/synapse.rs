@@ -78,14 +78,25 @@ impl Synapse {
         let python = std::path::absolute(python)?;
         let mut command = Command::new(&python);
         command.args(["-m", "synapse.app.homeserver", "-c", "homeserver.yaml"]).current_dir(folder);
-        let mut process = Process::start(command, &folder.join("log"))?;
+        let process = Process::start(command, &folder.join("log"))?;
         let client_url = format!("http://127.0.0.1:{client_port}/_matrix/client/v3");
+        let mut synapse = Self { key, folder: folder.into(), python, client_url, process };
+        synapse.until_up().map(|()| synapse)
+    }
+
+    /// Kills it, and starts it again. That empties its caches and its queues.
+    pub fn restart(&mut self) -> Result<()> {
+        self.process.restart().and_then(|()| self.until_up())
+    }
+
+    fn until_up(&mut self) -> Result<()> {
+        let Self { process, client_url, folder, .. } = self;
         let is_up = eventually("Synapse starts", || match process.has_ended() {
             true => Ok(false),
             false => call("GET", &format!("{client_url}/login"), None, None).map(|_| true),
         })?;
         ensure!(is_up, "Synapse has ended at once: see {}", folder.join("log").display());
-        Ok(Self { key, folder: folder.into(), python, client_url, process })
+        Ok(())
     }
 
     /// Its server name.

@@ -8,9 +8,13 @@ use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
-use super::own_events::{first_missed, known_extremities, stranded, unknown_settings};
+use super::forgeries::{fetch_unforged_state, is_forged};
+use super::own_events::{
+    first_missed, known_extremities, stranded, stranded_beside, unknown_settings,
+};
+use crate::outbox::citing::{cite, harmless_among};
 use crate::outbox::queue::{unconfirmed_entries, unshown};
-use crate::remote_state::{fetch_one, fetch_state, is_passing};
+use crate::remote_state::{fetch_one, is_passing};
 use crate::{Matrix, RemoteHistory};
 
 /// After so many cuts with an event at which the source has no state, its extremities are the cut.
@@ -68,6 +72,11 @@ pub(super) async fn cross(
         for assumption in earlier.into_iter().map(assumption_of) {
             room.assume_state(&assumption, &copies)?;
         }
+        // The source has purged the past of those that still wait. On its later state, their merge can
+        // change nothing but what they have set themselves.
+        for at in stranded_beside(room, states[0].0, &states[0].1)? {
+            room.assume_state(&assumption_of((at, states[0].1.clone())), &copies)?;
+        }
         for assumption in states.into_iter().map(assumption_of) {
             let at = assumption.at;
             match room.assume_state(&assumption, &copies)? {
@@ -110,45 +119,22 @@ pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Res
     if !room.summary().has_assumptions {
         return Ok(());
     }
-    match room.run(Priority::Bulk, choose).await? {
-        left if left.is_empty() => Ok(()),
-        left => {
-            matrix.author.merge(room, left.clone()).await?;
-            let note = move |room: &mut LiveRoom| {
-                room.slot::<Cited>().0.0.extend(left);
-                Ok(())
-            };
-            room.run_admitted(Priority::Bulk, note).await
-        }
-    }
+    cite(matrix, room, room.run(Priority::Bulk, choose).await?).await
 }
 
-/// The events that such merges have cited since the room was loaded.
-#[derive(Default)]
-struct Cited(HashSet<EventId>);
-
-/// The last events before the gap at `crossed` that a source has not shown, if merging them changes no
-/// entry. Delivering a message is not worth a lifted ban.
+/// The last events before the gap at `crossed` that a source has not shown, if merging them is harmless.
 fn harmless_stand_ins(
     room: &mut LiveRoom,
     source: &ServerName,
     crossed: Position,
 ) -> Result<Vec<EventId>, JobError> {
-    let (unshown, mut harmless) = (unshown(room, source)?, Vec::new());
-    for position in Vec::from_iter(room.prev_events_at(crossed).filter(|it| unshown.contains(it))) {
-        let (id, parents) = (room.id_at(position), room.present().parents()?);
-        if room.slot::<Cited>().0.0.contains(&id)
-            || parents.iter().all(|id| room.position(id) < Some(crossed))
-        {
-            continue;
-        }
-        let (present, merged) = (
-            room.state_after(&parents)?,
-            room.state_after(&[&parents[..], &harmless, &[id]].concat())?,
-        );
-        harmless.extend((room.state_hash(present) == room.state_hash(merged)).then_some(id));
+    if room.present().parents()?.iter().all(|id| room.position(id) < Some(crossed)) {
+        return Ok(Vec::new());
     }
-    Ok(harmless)
+    let unshown = unshown(room, source)?;
+    let last = room.prev_events_at(crossed).filter(|it| unshown.contains(it));
+    let last = last.map(|it| room.id_at(it)).collect();
+    harmless_among(room, last)
 }
 
 /// The states that the source still has where the room had crossed gaps before a withdrawal, below `cut`.
@@ -168,7 +154,7 @@ async fn states_at_withdrawn_crossings(
     };
     let mut states = States::new();
     for at in source.room.run(Priority::Bulk, look).await? {
-        match fetch_state(source, at, copies).await {
+        match fetch_unforged_state(source, at, copies).await {
             Ok(state) => states.push((at, state)),
             Err(error) if is_passing(&error) => return Err(error),
             Err(_) => {}
@@ -209,9 +195,12 @@ async fn lacking_among(
             (Some(_), _) => {}
             (None, Some(waiting)) => lacking.push(waiting),
             (None, None) => {
-                let copy = fetch_one(source, id).await;
-                copies.extend(copy.clone().map(|it| (id, it)));
-                lacking.extend(copy);
+                if let Some(copy) = fetch_one(source, id).await
+                    && !is_forged(source, &copy).await?
+                {
+                    copies.insert(id, copy.clone());
+                    lacking.push(copy);
+                }
             }
         }
     }
@@ -235,7 +224,7 @@ async fn states_at_cut(
         for &at in &cut {
             let state = match known.iter().position(|it| it.0 == at) {
                 Some(index) => Ok(known.swap_remove(index).1),
-                None => fetch_state(source, at, copies).await,
+                None => fetch_unforged_state(source, at, copies).await,
             };
             match state {
                 Ok(state) => states.push((at, state)),

@@ -4,6 +4,7 @@
 //! `docs/operators/assumed.md` has the whole picture.
 
 mod crossing;
+mod forgeries;
 mod own_events;
 
 use std::time::Duration;
@@ -20,7 +21,7 @@ use roomstate_room::{Answer, Position};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::crossing::{cross, merge_undelivered};
-pub use self::own_events::stranded_beside;
+pub use self::own_events::{has_undelivered_setting, stranded_beside};
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
 use super::outbox::queue::unconfirmed_entries;

@@ -8,7 +8,9 @@ use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::{Position, SERVER_ACL};
 
 use crate::RemoteHistory;
-use crate::outbox::queue::{unconfirmed_entries, was_owed_at_withdrawal};
+use crate::outbox::queue::{
+    owed_to_followers, unconfirmed_entries, unshown, was_owed_at_withdrawal,
+};
 use crate::remote_state::fetch_one;
 
 /// Restrictions that cite no earlier one of their type, so that nothing shows what they have replaced.
@@ -95,6 +97,29 @@ pub(super) async fn unknown_settings(
         unknown.extend(fetch_one(source, id).await.is_none().then_some(id));
     }
     Ok(unknown)
+}
+
+/// Whether the state after `head` has a join rule or an ACL that we still owe to the server whose entry
+/// replaces it in `state`.
+pub fn has_undelivered_setting(
+    room: &mut LiveRoom,
+    head: EventId,
+    state: &[EventId],
+) -> Result<bool, JobError> {
+    let (mut ours, owed) = (settings_after(room, head)?, owed_to_followers(room)?);
+    ours.retain(|id| owed.contains(id) && !state.contains(id));
+    for id in ours {
+        let (setting, position) = (room.held(&id)?, room.position(&id));
+        for other in state {
+            if let Some(entry) = room.event(other)?
+                && (entry.event_type(), entry.state_key()) == (setting.event_type(), Some(""))
+                && unshown(room, &entry.origin().into())?.iter().any(|it| Some(*it) == position)
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Our forward extremities among the events before `settled`, as far as the source has their entries,

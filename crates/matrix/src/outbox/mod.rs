@@ -3,6 +3,8 @@
 //! An event is owed to a follower until that shows it, and is sent again until then.
 
 mod checking;
+pub(crate) mod citing;
+mod lost_places;
 mod owed;
 pub(crate) mod queue;
 
@@ -21,14 +23,17 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::checking::Checker;
+pub(crate) use self::lost_places::guess_place;
 use self::owed::Mention;
 use self::queue::{News, Work};
-use super::Matrix;
 use super::roster::{Share, drop_follower, roster};
 use super::wire::{self, MAX_PDUS};
+use super::{Matrix, RemoteHistory};
 
 /// By default Synapse refuses all of a server's requests while 50 of them wait.
 const MAX_QUESTIONS: usize = 16;
+/// So often a follower that takes transactions may fail to name its forward extremities.
+const MAX_BUSY_ANSWERS: u32 = 3;
 
 /// The tasks that send, one for each room and follower.
 #[derive(Default)]
@@ -173,7 +178,9 @@ impl Sender {
         let Checker { matrix, room, name, .. } = self.checker.clone();
         let (mut summary, mut checking) = (room.watch(), JoinSet::new());
         // It is `None` once the follower has turned out to run roomstate.
-        let mut news = Some(News::default());
+        let (mut news, mut dropped) = (Some(News::default()), None);
+        let _ = summary.wait_for(|it| it.standing.is_serving()).await;
+        self.find_place().await;
         loop {
             let _ = summary.wait_for(|it| it.standing.is_serving()).await;
             self.wake.mark_unchanged();
@@ -193,6 +200,13 @@ impl Sender {
             news = Some(News::default());
             if checking.is_empty() && !work.to_check.is_empty() {
                 checking.spawn(self.checker.clone().check(work.to_check));
+            }
+            if let Some((id, _)) = work.dropped
+                && work.to_send.iter().any(|it| it.0 == id)
+                && std::mem::replace(&mut dropped, work.dropped) != work.dropped
+            {
+                let Checker { matrix, name, .. } = &self.checker;
+                let _ = citing::cite_dropped(matrix, &room, name.clone(), id).await;
             }
             if !work.to_send.is_empty() {
                 news = self.send(work.to_send).await.map(|sent| News { sent, ..News::default() });
@@ -233,13 +247,26 @@ impl Sender {
             Err(error) => {
                 tracing::info!(room = room.room_id().as_str(), server = name.as_str(), %error, "cannot send a transaction");
                 self.most_pdus = ids.len().div_ceil(2);
-                let pause = self.backoff.fail(&mut rand::rng());
-                let woken = self.destination.heard_from.notified();
-                let shortest = *Timers::DEFAULT.matrix.outbox_retry.start();
-                let _ = tokio::join!(timeout(pause, woken), sleep(shortest));
+                self.pause_after_failure().await;
                 Some(Vec::new())
             }
         }
+    }
+
+    async fn find_place(&mut self) {
+        let Checker { matrix, room, name, .. } = &self.checker.clone();
+        let (history, mut tries_left) =
+            (RemoteHistory { matrix, room, holder: name }, MAX_BUSY_ANSWERS);
+        while !lost_places::correct_place(history, &mut tries_left).await.unwrap_or(false) {
+            self.pause_after_failure().await;
+        }
+    }
+
+    async fn pause_after_failure(&mut self) {
+        let pause = self.backoff.fail(&mut rand::rng());
+        let woken = self.destination.heard_from.notified();
+        let shortest = *Timers::DEFAULT.matrix.outbox_retry.start();
+        let _ = tokio::join!(timeout(pause, woken), sleep(shortest));
     }
 }
 

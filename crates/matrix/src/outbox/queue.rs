@@ -47,6 +47,8 @@ pub(super) struct News {
 pub(super) struct Work {
     pub to_send: Vec<(EventId, Raw)>,
     pub to_check: Vec<(EventId, Mention)>,
+    /// The oldest event that it keeps dropping, and how often that was sent.
+    pub dropped: Option<(EventId, u32)>,
     pub repeat_at: Option<Time>,
     /// Whether another look would read more of the log.
     pub may_read_on: bool,
@@ -83,6 +85,7 @@ pub(super) fn work_for(
         Ok(Work {
             to_send,
             to_check: owed.unchecked(),
+            dropped: owed.first_dropped().filter(|_| withheld.is_empty()),
             repeat_at: owed.next_repeat(),
             may_read_on: !is_at_end && owed.wanted() > 0 || !withheld.is_empty(),
             is_done: is_at_end && owed.open().len() == 0,

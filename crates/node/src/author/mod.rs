@@ -7,6 +7,7 @@ mod holds;
 mod overtaken;
 mod plan_erasure;
 mod plans;
+mod redacted_levels;
 pub(crate) mod retries;
 mod signer;
 

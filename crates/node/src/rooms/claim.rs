@@ -9,6 +9,7 @@ use roomstate_room::{Membership, Position, SERVER_ACL, StateId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::demotions::demoting_servers;
 use super::live::door::{is_in_room, join_contacts};
 use super::own_place::is_out;
 use super::stuck::lacking;
@@ -106,6 +107,10 @@ fn read(
     names.extend(joined.into_iter().flatten().chain(known.iter().map(|it| it.0.clone())));
     names.extend(settings.replicas.iter().chain(&settings.witnesses.servers).cloned());
     names.extend(join_contacts(room).filter(|it| it.1).map(|it| it.0.clone()));
+    if facts.is_serving {
+        let demoting = demoting_servers(room)?.into_iter();
+        names.extend(demoting.filter(|it| room.present().check_acl(it).is_err()));
+    }
     let refusing = context.hearings.refusing(&room_id);
     for name in names {
         if name != settings.name && !facts.servers.contains_key(&name) {

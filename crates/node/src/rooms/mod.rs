@@ -10,6 +10,7 @@ mod claim;
 mod commits;
 mod context;
 mod current_state;
+mod demotions;
 mod freshness;
 mod handle;
 mod hearings;
@@ -59,6 +60,8 @@ pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub use self::current_state::{keep_checking_restrictions, merge_beside};
+pub(crate) use self::demotions::demoting_servers;
+pub use self::demotions::demotions_among;
 pub use self::freshness::Observation;
 pub(crate) use self::freshness::{BEHIND_WINDOW, freshness_of, observe};
 use self::handle::{OpenRooms, Urgency};
@@ -79,23 +82,22 @@ pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::noting_residents::{is_resident, note_residents, renew_residents};
-pub use self::outdated::{
-    Act, Sign, demotions_among, may_hide_demotion, note_sign, require_current,
-};
-pub(crate) use self::outdated::{demoting_servers, last_own_join, restore_lead};
+pub use self::outdated::{Act, Sign, may_hide_demotion, note_sign, require_current};
+pub(crate) use self::outdated::{last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_kept_by_resolution, is_out};
 pub use self::own_place::{
     other_servers, remaining_with_power_over, remaining_without_us, require_not_left_behind,
 };
 pub use self::preload::{preload, preload_residents};
-pub(crate) use self::present::{ACL, Unwanted, require_harmless};
+pub(crate) use self::present::{ACL, Unwanted, loses_invite_level, require_harmless};
 pub use self::present::{
     Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry, acl_allows,
 };
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
 pub(crate) use self::stuck::Lacked;
 pub use self::stuck::{is_stuck, require_not_stuck};
+pub(crate) use self::template_jobs::Applicants;
 pub use self::template_jobs::{run_unless_stuck, until_current};
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;

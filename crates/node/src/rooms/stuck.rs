@@ -51,14 +51,16 @@ pub(super) fn is_asking(room: &LiveRoom) -> bool {
 pub(super) fn lags_chosen_follower(room: &mut LiveRoom) -> Result<bool, JobError> {
     for (server, named) in room.slot::<Lacked>().0.0.clone() {
         let sent = room.waiting().filter(|id| room.is_waiting_from(id, &server));
-        let lags = named.into_iter().chain(sent).any(|id| {
-            room.position(&id).is_none() && !room.is_held_up(&id) && !room.skipped().contains(&id)
-        });
+        let lags = named.into_iter().chain(sent).any(|id| is_unresolved(room, &id));
         if lags && !room.untaken.is_dismissed(&server) && is_in_room(room, &server)? {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+pub(super) fn is_unresolved(room: &LiveRoom, id: &EventId) -> bool {
+    room.position(id).is_none() && !room.is_held_up(id) && !room.skipped().contains(id)
 }
 
 pub(super) fn refusal() -> JobError {

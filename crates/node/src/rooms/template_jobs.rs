@@ -1,7 +1,9 @@
 //! Holding a template or a send back while its room cannot tell whether it is behind. See `docs/protocol/caught-up.md`.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
 
+use roomstate_event::ServerName;
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
 use tokio::time::{Instant, sleep};
@@ -14,6 +16,11 @@ use crate::JobError;
 
 /// How often a waiting request looks at its room, at most.
 const MAX_LOOKS: u32 = 100;
+const MAX_APPLICANTS: usize = 8;
+
+/// The servers that would have got a template if no posted event waited. They are asked for its ancestors.
+#[derive(Default)]
+pub(crate) struct Applicants(pub BTreeSet<ServerName>);
 
 /// Rule 11: runs a job that makes a template, once the room knows that it is not stuck.
 pub async fn run_unless_stuck<T: Send + 'static>(
@@ -23,9 +30,16 @@ pub async fn run_unless_stuck<T: Send + 'static>(
 ) -> Result<T, JobError> {
     let (began, patience) = (Instant::now(), Timers::DEFAULT.sync.posted_patience);
     loop {
-        let may_wait = began.elapsed() < patience;
+        let (may_wait, name) = (began.elapsed() < patience, sender.name.clone());
         let attempt = move |room: &mut LiveRoom| {
             require_not_left_behind(room)?;
+            if room.has_overdue_posted()? {
+                if make(room).is_ok() {
+                    let Applicants(names) = room.slot().0;
+                    names.extend((names.len() < MAX_APPLICANTS).then_some(name));
+                }
+                return Err(refusal());
+            }
             require_not_stuck(room)?;
             let current = require_current(room, Act::OfferParents);
             match may_wait {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 use roomstate_event::{EventId, ServerName};
@@ -22,7 +22,7 @@ use super::client::Remote;
 use super::entrants::try_entrant;
 use super::room::{MAX_HOLDERS, RoomSync};
 use super::{Syncing, TIMERS};
-use crate::rooms::role_as_source;
+use crate::rooms::{Applicants, role_as_source};
 use crate::{LiveRoom, Outcomes, Priority, Source};
 
 /// Each request is for a random few of the missing events, so that IDs which nobody has cannot
@@ -74,6 +74,7 @@ pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync
         keep_asking(&syncing, &sync, resident),
         keep_asking(&syncing, &sync, matrix_server),
         keep_asking(&syncing, &sync, |pause| former_holders(&sync, pause)),
+        keep_asking_applicants(&syncing, &sync),
     );
 }
 
@@ -88,6 +89,34 @@ async fn former_holders(sync: &RoomSync, pause: Duration) -> Vec<Holder> {
     let known = sync.room.run(Priority::Live, list).await.unwrap_or_default();
     let holding = sync.residents(known.len());
     known.into_iter().filter(|name| !holding.contains(name)).map(Holder::Roomstate).collect()
+}
+
+/// A newcomer may have been posted those ancestors too. It is a stranger, so it is asked only for what posted
+/// events cite, and nothing else is taken from it.
+async fn keep_asking_applicants(syncing: &Syncing, sync: &RoomSync) {
+    let mut summary = sync.room.watch();
+    while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
+        sleep(*TIMERS.sync.missing_ancestors.end()).await;
+        let take = |room: &mut LiveRoom| Ok(std::mem::take(&mut room.slot::<Applicants>().0.0));
+        let names = sync.room.run(Priority::Live, take).await.unwrap_or_default();
+        let ask =
+            |name| async move { while fetch_posted(syncing, sync, &name).await == Some(true) {} };
+        join_all(names.into_iter().map(ask)).await;
+    }
+}
+
+/// Says whether anything new came.
+async fn fetch_posted(syncing: &Syncing, sync: &RoomSync, name: &ServerName) -> Option<bool> {
+    let choose = |room: &mut LiveRoom| Ok(room.missing_by_source().remove(&None));
+    let ids = some_of(sync.room.run(Priority::Live, choose).await.ok()??.into_iter());
+    let remote = Remote { syncing, room: &sync.room, name };
+    let mut events = remote.packed(&ids, TIMERS.sync.sync_request).await.ok()?;
+    events.retain(|it| ids.contains(&it.id()));
+    let signed = syncing.keep_signed(events, name).await;
+    let outcomes = syncing.host().submit(Source::Operator, Priority::Live, signed).await.ok()?;
+    sync.tell_partners();
+    let mut inserted = outcomes.iter().flatten().filter_map(|it| it.inserted);
+    Some(inserted.any(|it| it != Inserted::Duplicate))
 }
 
 /// The servers that have delivered the events which wait.

@@ -125,6 +125,7 @@ impl Hearing {
         is_serving && waiting == 0 && !is_removed
             // Rule 3.
             && !self.servers().any(|(_, relation, record)| self.is_barring(relation, record))
+            && !self.servers().any(|(_, it, _)| it.is_denied && it.has_power && !it.is_replica)
             // Rule 4.
             && (self.has_evidence(now, timers) || self.is_alone(now, timers))
     }

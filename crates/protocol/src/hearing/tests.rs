@@ -67,6 +67,7 @@ fn the_table() {
         ("jw+ jwx", NEVER),
         ("j+ jax", NEVER),
         ("j+ cx jcdx", FOR_NOW),
+        ("j+ jda", NEVER),
         ("j+ jcx+", FOR_NOW),
         // Rule 5: witnesses that hold the room count, and then nobody else does.
         ("jw+ jw. j.", FOR_NOW),

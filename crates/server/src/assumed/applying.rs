@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use roomstate_event::EventId;
-use roomstate_matrix::prepare_for_withdrawal;
+use roomstate_matrix::{has_undelivered_setting, prepare_for_withdrawal};
 use roomstate_node::rooms::{idle, leave_behind};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Subject, Unchecked};
@@ -116,7 +116,8 @@ fn apply(Kept(kept): &Kept, room: &mut LiveRoom) -> Result<Option<Vec<Listed>>, 
     }
 }
 
-/// The forward extremities that are no younger and less deep than the event are taken to lie behind the gap.
+/// The forward extremities that are no younger and less deep than the event are taken to lie behind the gap,
+/// unless they have a setting that has not reached the other side.
 fn assume_state(
     room: &mut LiveRoom,
     (at, state): (EventId, &[EventId]),
@@ -128,7 +129,12 @@ fn assume_state(
         for id in room.heads() {
             let head = room.held(&id)?;
             let is_older = head.origin_server_ts() <= event.origin_server_ts();
-            stand_ins.extend((is_older && head.depth() < event.depth()).then_some(id));
+            if is_older
+                && head.depth() < event.depth()
+                && !has_undelivered_setting(room, id, state)?
+            {
+                stand_ins.push(id);
+            }
         }
     }
     room.assume_state(

@@ -1,9 +1,7 @@
-//! What a server may not do while it knows that its present is old. These are rules 12 to 14 of
+//! What a server may not do while it knows that its present is old. These are rules 12 to 15 of
 //! `docs/protocol/caught-up.md`.
 //!
 //! An event on old parents makes every other server merge, which can lift a ban that has come since.
-
-mod demotions;
 
 use std::collections::BTreeSet;
 
@@ -12,15 +10,14 @@ use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Position, SERVER_ACL};
 
-pub(crate) use self::demotions::demoting_servers;
-pub use self::demotions::demotions_among;
 use super::LiveRoom;
 use super::claim::has_power;
+use super::demotions::{self, demoting_servers};
 use super::hearings::Lead;
 use super::levels::Levels;
 use super::live::door::{is_in_room, is_removed_behind_gap};
 use super::live::untaken::MAX_NAMED;
-use super::stuck::{is_asking, is_stuck};
+use super::stuck::{is_asking, is_stuck, is_unresolved};
 use crate::{Draft, JobError};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -388,10 +385,6 @@ fn leads(room: &LiveRoom) -> Vec<(ServerName, Lead)> {
         });
         Vec::from_iter(leads.clone())
     })
-}
-
-fn is_unresolved(room: &LiveRoom, id: &EventId) -> bool {
-    room.position(id).is_none() && !room.is_held_up(id) && !room.skipped().contains(id)
 }
 
 #[cfg(test)]

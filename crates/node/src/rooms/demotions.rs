@@ -11,6 +11,7 @@ use roomstate_room::{Position, SERVER_ACL};
 use crate::rooms::levels::{Indexed, Levels, creators};
 use crate::rooms::live::door::is_in_room;
 use crate::rooms::membership::restricts;
+use crate::rooms::stuck::is_unresolved;
 use crate::{Draft, JobError, LiveRoom};
 
 const LEVELS: &str = "m.room.power_levels";
@@ -39,7 +40,7 @@ pub(super) fn signers(room: &mut LiveRoom) -> Result<BTreeSet<String>, JobError>
         }
         let demotions = judge.read.iter().filter_map(|(id, signer)| Some((id, signer.as_ref()?)));
         let (mut open, mut dismissed) = (BTreeSet::new(), BTreeSet::new());
-        for (id, signer) in demotions.filter(|it| super::is_unresolved(room, it.0)) {
+        for (id, signer) in demotions.filter(|it| is_unresolved(room, it.0)) {
             if room.untaken.is_event_dismissed(id) { &mut dismissed } else { &mut open }
                 .insert(signer);
         }
