@@ -284,6 +284,7 @@ def restored_room_outlasts_the_upgrade():
     throughout(4, lambda: require((it := a.event(room, event)).status == 200, f"an acknowledged event gets {it}"))
 
 
+@must_hold
 def member_s_event_reaches_synapse_after_its_witness_is_refilled():
     """While Synapse is down, a member's message is acknowledged. Its witness loses its folder, and is refilled by a replica.
     Synapse must get the message once it is back. In the control the witness only restarts."""

@@ -63,7 +63,7 @@ pub(super) fn add_followers(
         let dealt_with = former.and_then(|id| room.position(&id));
         let known =
             room.prev_events_at(first).chain(dealt_with).fold(Position::FIRST, Position::max);
-        let follower = guess_place(room, known, known.max(room.end().back(LOOK_BACK)));
+        let follower = guess_place(room, &name, known, known.max(room.end().back(LOOK_BACK)))?;
         store_follower(room, &name, follower)?;
         added.push(name);
     }

@@ -74,7 +74,7 @@ pub(super) fn recall_removed(room: &mut LiveRoom) -> Result<Vec<ServerName>, Job
         let is_ours = name == context.settings.name || context.settings.is_replica(&name);
         let is_known = known.has_met(&name) || known.former.contains_key(&name);
         if !is_ours && !is_known && !room.present().is_in_room(&name)? {
-            let place = guess_place(room, Position::FIRST, newest.min(removal.back(1)));
+            let place = guess_place(room, &name, Position::FIRST, newest.min(removal.back(1)))?;
             store_follower(room, &name, place)?;
             added.push(name);
         }

@@ -4,13 +4,14 @@
 use std::collections::BTreeSet;
 
 use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_node::rooms::has_unmet_servers;
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 
 use super::send_transaction;
 use crate::remote_state::is_passing;
-use crate::roster::{Follower, Share, roster, store_follower};
+use crate::roster::{Follower, Share, note_taken, roster, store_follower};
 use crate::{RemoteHistory, fetch_missing};
 
 /// The position of this server's first event, or how far the log has none.
@@ -18,9 +19,34 @@ use crate::{RemoteHistory, fetch_missing};
 struct FirstOwn(Option<Position>);
 
 /// A follower that is `known` to have the events up to one position, and is sent those `after` another.
-pub(crate) fn guess_place(room: &mut LiveRoom, known: Position, after: Position) -> Follower {
-    let is_guessed = known < after && first_own(room) <= after;
-    Follower { is_guessed, ..Follower::new(Share::OwnEvents, room.id_at(after)) }
+pub(crate) fn guess_place(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    known: Position,
+    after: Position,
+) -> Result<Follower, JobError> {
+    let may_have_lost = !room.context.losses.all().is_empty() || has_unmet_servers(room)?;
+    let later = (after + 1).until(room.end());
+    let is_guessed = known < after && first_own(room) <= after
+        || may_have_lost && !maybe_taken(room, name, later)?.is_empty();
+    Ok(Follower { is_guessed, ..Follower::new(Share::OwnEvents, room.id_at(after)) })
+}
+
+/// Those of some events that a member may have handed to us. Followers send their own.
+fn maybe_taken(
+    room: &mut LiveRoom,
+    follower: &ServerName,
+    positions: impl Iterator<Item = Position>,
+) -> Result<Vec<EventId>, JobError> {
+    let senders = [follower.clone(), room.context.settings.name.clone()];
+    let mut ids = Vec::new();
+    for position in positions {
+        let origin = ServerName::from(server_of(room.sender_at(position)).unwrap_or_default());
+        if !senders.contains(&origin) && !roster(room)?.followers.contains_key(&origin) {
+            ids.push(room.id_at(position));
+        }
+    }
+    Ok(ids)
 }
 
 /// Corrects a guessed place, before anything is sent that would move the follower's forward extremities.
@@ -55,16 +81,18 @@ pub(super) async fn correct_place(
 }
 
 /// Puts the place before our oldest event that lies behind neither the `tips` nor an event of the follower's.
-/// Our events descend from one another, so the search ends at the first that it has.
+/// Our events descend from one another, so the search ends at the first that it has. Members' events
+/// count from the guessed place on.
 fn rewind(room: &mut LiveRoom, name: &ServerName, tips: &[EventId]) -> Result<(), JobError> {
     let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(()) };
     let (first, guess) = (first_own(room), room.position(&follower.after));
     let mut reached = BTreeSet::from_iter(tips.iter().filter_map(|id| room.position(id)));
-    let mut after = follower.after;
-    for position in first.until(room.end()).rev() {
+    let (mut after, mut lacking) = (follower.after, Vec::new());
+    for position in first.min(guess.unwrap_or(first)).until(room.end()).rev() {
         let origin = server_of(room.sender_at(position));
         let is_there = reached.remove(&position) || origin == Some(name);
         reached.extend(room.prev_events_at(position).filter(|_| is_there));
+        lacking.extend((Some(position) > guess && !is_there).then_some(position));
         if Some(position) <= guess && origin == Some(&room.context.settings.name) {
             if is_there {
                 break;
@@ -72,6 +100,9 @@ fn rewind(room: &mut LiveRoom, name: &ServerName, tips: &[EventId]) -> Result<()
             after = room.id_at(position.back(1));
         }
     }
+    maybe_taken(room, name, lacking.into_iter())?
+        .into_iter()
+        .try_for_each(|id| note_taken(room, id))?;
     store_follower(room, name, Follower { after, is_guessed: false, ..follower })
 }
 
