@@ -25,13 +25,10 @@ use tokio::time::timeout;
 
 use super::Matrix;
 use super::outbox::{self, guess_place};
-use super::roster::{Follower, Roster, Share, roster, store_follower};
+use super::roster::{Follower, LOOK_BACK, Roster, Share, roster, store_follower};
 
 /// How many followers one room may have.
 pub(super) const MAX_FOLLOWERS: usize = 4096;
-/// A follower that we learn of late gets what is due to it among this many of the newest events, and
-/// our older ones if it lacks them.
-pub(super) const LOOK_BACK: usize = 1024;
 /// How many residents are told of a new follower at once. Its join is answered when one has heard.
 const TOLD_AT_ONCE: usize = 3;
 

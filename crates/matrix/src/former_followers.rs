@@ -13,9 +13,9 @@ use roomstate_room::{Membership, Position};
 use tokio::time::sleep;
 
 use super::Matrix;
-use super::followers::{LOOK_BACK, add_followers, follow_with};
+use super::followers::{add_followers, follow_with};
 use super::outbox::guess_place;
-use super::roster::{MAX_FORMER, roster, store_follower};
+use super::roster::{LOOK_BACK, MAX_FORMER, roster, store_follower};
 
 /// A room's file that lacks its row is new since the last look.
 const TABLE: &str = "removed servers recalled";

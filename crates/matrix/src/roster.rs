@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 const TABLE: &str = "followers";
+/// A follower that we learn of late gets what is due to it among this many of the newest events, and
+/// our older ones if it lacks them.
+pub(super) const LOOK_BACK: usize = 1024;
 const TAKEN_TABLE: &str = "taken";
 const MAX_TAKEN: usize = 4096;
 const FORMER_TABLE: &str = "former followers";

@@ -7,7 +7,7 @@ use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
 use crate::Matrix;
-use crate::followers::LOOK_BACK;
+use crate::roster::LOOK_BACK;
 
 /// The events that such dummy events have cited since the room was loaded.
 #[derive(Default)]
