@@ -29,6 +29,9 @@ Likewise a refusal of all our users counts from a server that had the power to s
 
 None of those was built.
 
+At first a start took every waiting event of such a server for a lasting gap. A model that tested the stores then had an administrator's server vanish in the middle of a push, and each restart silenced the room.
+Now a gap is stored once it has lasted, and anything else counts for 30 seconds: `restart-after-an-administrator-has-vanished-needs-no-operator`.
+
 **Test.** The scenarios `message-resets-nothing-on-a-synapse-that-joined-through-us` and those of `tools/known-issues/unchosen_servers.py`.
 
 **Cost.** Any change of the power levels behind a gap stops our users' sends, even a promotion. A hostile administrator can do that on purpose, until one of our users demotes it or the operator runs `accept-loss`, and can delay each send by five seconds.

@@ -11,6 +11,7 @@ from lib.gaps import (
     start_together,
 )
 from lib.hostile import Hostile, event_id
+from lib.operating import Operated
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 MEMBER, LEVELS = "m.room.member", "m.room.power_levels"
@@ -129,5 +130,21 @@ def demotion_behind_a_gap_silences_nobody_for_good():
     attack(), require_voice("after accept-loss")
 
 
-run([purged_removal_of_a_moderator_stops_a_message, resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message,
+@must_hold
+def restart_after_an_administrator_has_vanished_needs_no_operator():
+    """An administrator's server sends power levels, and vanishes before it has handed over their parent. A goes on after a while, and
+    must also do so after a restart. In the control that event is a message."""
+    with set_up():
+        room, auth = room_with_moderator(server := Operated("A").start(), other := Hostile())
+        lost = event_id(other.message(room, auth[:1], auth))
+        levels = other.event(room, "m.room.power_levels", {"users": {other.user: 50}}, [lost], auth, state_key="", depth=50)
+        other.stock_reply = 502, {}, b""
+        other.push(server, [other.message(room, [lost], auth) if CONTROL else levels])
+        server.say(room, patience=50)
+        server.restart()
+    server.say(room, patience=45)
+
+
+run([restart_after_an_administrator_has_vanished_needs_no_operator,
+     purged_removal_of_a_moderator_stops_a_message, resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message,
      purged_promotion_and_demotion_stop_a_message, message_behind_a_purged_gap_arrives_or_is_refused, demotion_behind_a_gap_silences_nobody_for_good], seconds=240)

@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Matrix;
-use super::followers::{LOOK_BACK, MAX_FOLLOWERS, hear_of};
+use super::followers::{MAX_FOLLOWERS, hear_of};
 use super::greetings::{GREETED_AT_ONCE, greet, is_ours, takes_part};
-use super::roster::roster;
+use super::roster::{LOOK_BACK, roster};
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// By newcomer, the resident that has brought its join. The empty key has the last event that was

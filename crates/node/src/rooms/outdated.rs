@@ -177,6 +177,15 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
             (lead.ids, lead.refused_join) = (Vec::new(), Some(last_join));
         }
     }
+    // The gaps of chosen servers are stored when the room looks whether it is stuck.
+    if is_gap(&lead)
+        && !room.choice_of(server).is_chosen()
+        && !is_chosen(room, server)
+        && demoting_servers(room)?.contains(server)
+    {
+        let waiting = lead.ids.iter().copied().filter(|id| room.is_waiting(id));
+        room.note_gap(server, waiting.take(MAX_NAMED).collect())?;
+    }
     if has_place {
         room.context.hearings.with_leads(room.room_id(), |it| it.insert(server.clone(), lead));
     }
@@ -189,15 +198,17 @@ pub(crate) fn restore_lead(room: &mut LiveRoom, server: &ServerName) -> Result<(
     if room.context.hearings.has_asked_followers(room.room_id()) {
         return Ok(());
     }
-    let ids = match room.choice_of(server).is_chosen() {
-        true => room.untaken.gaps(&room.room).find(|it| it.0 == *server).map(|it| it.1),
-        false if is_chosen(room, server) => None,
-        false => {
+    let gap = room.untaken.gaps(&room.room).find(|it| it.0 == *server);
+    match gap {
+        Some((_, ids)) => note_sign(room, server, Sign::StoredGap(ids)),
+        None if room.choice_of(server).is_chosen() || is_chosen(room, server) => Ok(()),
+        // What was no lasting gap counts only for a while, as if it had just been sent.
+        None => {
             let is_theirs = |id: &_| room.is_waiting_from(id, server) && is_unresolved(room, id);
-            Some(room.waiting().filter(is_theirs).take(MAX_NAMED).collect())
+            let ids = room.waiting().filter(is_theirs).take(MAX_NAMED).collect();
+            note_sign(room, server, Sign::Pushed(ids))
         }
-    };
-    ids.map_or(Ok(()), |ids| note_sign(room, server, Sign::StoredGap(ids)))
+    }
 }
 
 /// The newest join of any of our joined users.
@@ -268,6 +279,10 @@ fn waiting_demotion(
     Ok(signers.pop_first().map(|signer| (server, signer)))
 }
 
+fn is_gap(lead: &Lead) -> bool {
+    lead.is_restored || lead.last_shown_at.since(lead.since) >= TIMERS.sync.posted_patience
+}
+
 fn is_new(lead: &Lead) -> bool {
     now().since(lead.since) < TIMERS.sync.posted_patience
 }
@@ -275,10 +290,9 @@ fn is_new(lead: &Lead) -> bool {
 /// A server that went down before it could hand over some ancestors counts only for a while. One that
 /// has gone on showing what does not resolve has a gap, which is still there when it comes back.
 fn is_ahead(lead: &Lead, now: Time) -> bool {
-    let is_gap =
-        lead.is_restored || lead.last_shown_at.since(lead.since) >= TIMERS.sync.posted_patience;
     !lead.ids.is_empty()
-        && (now.since(lead.last_shown_at) < TIMERS.sync.hearing || is_gap && !lead.is_dismissed)
+        && (now.since(lead.last_shown_at) < TIMERS.sync.hearing
+            || is_gap(lead) && !lead.is_dismissed)
 }
 
 fn is_refusing(room: &mut LiveRoom, server: &ServerName, lead: &Lead) -> Result<bool, JobError> {
