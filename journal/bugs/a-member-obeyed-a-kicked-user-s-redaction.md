@@ -29,4 +29,5 @@ A user's own message is exempt only in a frame that continues the member's only 
 **Cost.** A member shows a redacted message for as long as its witnesses do not answer. In a room with forks, every frame with a redaction has each member ask `threshold` witnesses.
 
 A tester then showed two ends that this wait lacked. A member that became a resident meanwhile never gave its clients the redaction, and now tells them `limited`. One whose users had left never obeyed it, and now goes on asking.
-It also showed that one notary's word still clears a redaction, on a member without witnesses of its own. That is open.
+
+The tests are in `tools/known-issues/unjudged_redactions.py`.

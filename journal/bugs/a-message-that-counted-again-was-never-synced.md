@@ -9,6 +9,6 @@
 **Fix.** A room stores the IDs of the events that it has kept from a reader. They are judged again whenever their sender's membership, the power levels or the join rule change. Searching the log at each join was dropped for its cost.
 Keeping such a message hidden for good would also do for a ban, but would lose an honest message whose join had lost.
 
-**Test.** The scenarios `message-beside-a-ban-is-synced-once-its-sender-is-back` and `message-of-a-lost-join-is-synced-once-it-counts`.
+**Test.** The scenarios `return-shows-no-message-that-evaded-a-ban` and `message-of-a-lost-join-is-synced-once-it-counts`.
 
 **Cost.** A row for each hidden event, and a `limited` sync when one counts again. What only an earlier version has hidden is not covered.

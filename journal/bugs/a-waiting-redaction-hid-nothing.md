@@ -20,3 +20,5 @@ A provisional judgement in the log, as skipped redactions had, would not do: onl
 
 - A kicked moderator whom a reset had brought back hid anybody's message, by citing a parent that does not exist. A user with such a removal now hides nothing.
 - A timeline's reader was not told when a rejected redaction gave the content back. The local timeline now says `limited`. A Matrix client still keeps the copy that it got.
+
+The tests are in `tools/known-issues/unjudged_redactions.py`.
