@@ -31,6 +31,7 @@ None of those was built.
 
 At first a start took every waiting event of such a server for a lasting gap. A model that tested the stores then had an administrator's server vanish in the middle of a push, and each restart silenced the room.
 Now a gap is stored once it has lasted, and anything else counts for 30 seconds: `restart-after-an-administrator-has-vanished-needs-no-operator`.
+It also undid `accept-loss` by handing over the withheld parent, since the dismissal was read from events that still waited. Now their senders are kept: `dismissed-signer-silences-nobody-again`.
 
 **Test.** The scenarios `message-resets-nothing-on-a-synapse-that-joined-through-us` and those of `tools/known-issues/unchosen_servers.py`.
 

@@ -145,6 +145,24 @@ def restart_after_an_administrator_has_vanished_needs_no_operator():
     server.say(room, patience=45)
 
 
-run([restart_after_an_administrator_has_vanished_needs_no_operator,
+@must_hold
+def dismissed_signer_silences_nobody_again():
+    """A moderator's server sends power levels with an unknown parent, and the operator runs `accept-loss`. It then hands over that
+    parent, and sends such levels again. A must go on. In the control it keeps the first parent back."""
+    def attack():
+        lost = other.message(room, auth[:1], auth, str(time.time()))
+        other.push(server, [levels := other.event(room, "m.room.power_levels", {"users": {other.user: 50}}, [event_id(lost)], auth, state_key="")])
+        return lost, levels
+    with set_up():
+        room, auth = room_with_moderator(server := Operated("A").start(), other := Hostile())
+        lost, levels = attack()
+        server.do("accept-loss"), server.say(room)
+        if not CONTROL:
+            other.push(server, [lost]), await_state(server, room, event_id(levels))
+    attack()
+    server.say(room, patience=15)
+
+
+run([dismissed_signer_silences_nobody_again, restart_after_an_administrator_has_vanished_needs_no_operator,
      purged_removal_of_a_moderator_stops_a_message, resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message,
      purged_promotion_and_demotion_stop_a_message, message_behind_a_purged_gap_arrives_or_is_refused, demotion_behind_a_gap_silences_nobody_for_good], seconds=240)

@@ -39,12 +39,10 @@ pub(super) fn signers(room: &mut LiveRoom) -> Result<BTreeSet<String>, JobError>
             judge.read.insert(id, judge.is_demotion(room, &event)?.then(|| event.sender().into()));
         }
         let demotions = judge.read.iter().filter_map(|(id, signer)| Some((id, signer.as_ref()?)));
-        let (mut open, mut dismissed) = (BTreeSet::new(), BTreeSet::new());
-        for (id, signer) in demotions.filter(|it| is_unresolved(room, it.0)) {
-            if room.untaken.is_event_dismissed(id) { &mut dismissed } else { &mut open }
-                .insert(signer);
-        }
-        Ok(Vec::from_iter(open.difference(&dismissed).map(|&it| it.clone())))
+        let open = demotions.filter(|it| is_unresolved(room, it.0)).map(|it| it.1);
+        Ok(BTreeSet::from_iter(
+            open.filter(|it| !room.untaken.dismissed_senders.contains(*it)).cloned(),
+        ))
     })?;
     let mut signers = BTreeSet::new();
     for signer in all {

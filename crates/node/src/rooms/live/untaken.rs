@@ -34,6 +34,8 @@ pub(crate) struct Untaken {
     next_pruning: usize,
     /// What the operator has told us to disregard, until the room is next loaded.
     dismissed: (HashSet<ServerName>, HashSet<EventId>),
+    /// The senders of those events. They stay when the events have resolved.
+    pub dismissed_senders: HashSet<String>,
 }
 
 impl Untaken {
@@ -214,6 +216,10 @@ impl LiveRoom {
     /// operator has accepted their loss. That is no evidence of having caught up.
     pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
         dismiss_waiting_removals(self)?;
+        for id in Vec::from_iter(self.waiting()) {
+            let sender = self.held(&id)?.sender().into();
+            self.untaken.dismissed_senders.insert(sender);
+        }
         self.set_awaits_witnesses(false);
         self.context.hearings.with_leads(self.room.room_id(), |leads| {
             leads.values_mut().for_each(|it| it.is_dismissed = true);
