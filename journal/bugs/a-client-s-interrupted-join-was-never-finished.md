@@ -11,3 +11,6 @@
 **Test.** `client-s-join-is-finished-after-a-crash` in `tools/known-issues`.
 
 **Cost.** Two writes for each client's join of a remote room. Silent contacts are asked for a week, at last every five minutes, and their word brings at most eight tries in one run.
+
+**What the first fix got wrong.** A model that tested it found that a user who had declined meanwhile was put into the room all the same. A leave is now noted in the stored request, and is made through the contacts if the join turns out taken.
+The test is `user-who-has-declined-is-not-joined-later`.

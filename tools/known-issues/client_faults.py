@@ -272,7 +272,28 @@ def newcomer_accepts_an_invite_before_its_inviter_has_saved_it():
     ada.await_event(room, bob.say(room))
 
 
+@must_hold
+def user_who_has_declined_is_not_joined_later():
+    """A client's join fails although the contact has taken it, and the user then declines the invite. Once the contact is back,
+    the user must be out of the room on both servers. In the control the user never tries to join."""
+    it, is_down = Invitation(), [CONTROL]
+
+    def fail_after_the_join(_, body, forward):
+        if b"m.room.member" in body and not is_down[0]:
+            is_down[0] = bool(forward())
+        return NOT_NOW if is_down[0] and not CONTROL else None
+
+    with set_up():
+        it.meddle = fail_after_the_join
+        require(CONTROL or it.bob.ask("POST", f"join/{escape(it.room)}", {}).status != 200, "the join does not fail")
+        it.bob.leave(it.room)
+        it.meddle = lambda *_: None
+    eventually(30, lambda: require(it.ada.membership(it.room, it.bob) == "leave", "the leave got 200, and the user stays in the room"))
+    it.await_place("leave", 5)
+
+
 run(light=[
+    user_who_has_declined_is_not_joined_later,
     newcomer_accepts_an_invite_before_its_inviter_has_saved_it,
     pages_fill_what_an_unavailable_sync_has_passed,
     late_content_comes_with_limited,

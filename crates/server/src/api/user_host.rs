@@ -18,7 +18,7 @@ use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::client_joins::{basis_of, join, until_in_force};
+use super::client_joins::{basis_of, join, note_leave, until_in_force};
 use super::place::Place;
 use super::rooms::send_event;
 use super::stranded_invites;
@@ -153,6 +153,7 @@ impl roomstate_client::Host for UserHost {
     fn leave(&self, room_id: RoomId, draft: Draft, is_decline: bool) -> Outcome<()> {
         self.with_server(async move |server| {
             let user = draft.sender.clone();
+            note_leave(&server, &room_id, &user).await?;
             let via = match is_decline && server.matrix.inviters(&room_id, &user).is_empty() {
                 true => stranded_invites::remaining_servers(&server, &room_id).await?,
                 false => Vec::new(),

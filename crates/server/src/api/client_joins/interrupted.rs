@@ -23,6 +23,9 @@ pub(super) struct Attempt {
     user: String,
     content: String,
     asked_ms: i64,
+    /// Whether its user has left or declined since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_left: bool,
 }
 
 impl Attempt {
@@ -34,17 +37,31 @@ impl Attempt {
         via: &[ServerName],
     ) -> Result<Self, JobError> {
         let (user, content) = (draft.sender.clone(), draft.content.clone());
-        let mut attempt =
-            Self { room_id: room_id.clone(), via: via.into(), user, content, asked_ms: now_ms() };
-        let earlier = attempt.stored(server).await?.into_iter().flat_map(|it| it.via);
+        let mut attempt = Self {
+            room_id: room_id.clone(),
+            via: via.into(),
+            user,
+            content,
+            asked_ms: now_ms(),
+            has_left: false,
+        };
+        let earlier =
+            Self::stored(server, room_id, &draft.sender).await?.into_iter().flat_map(|it| it.via);
         attempt.via.extend(earlier.filter(|it| !via.contains(it)));
         attempt.via.truncate(roomstate_node::join::MAX_CONTACTS);
-        let row = attempt.clone();
-        server
-            .records()
-            .run(move |it| it.put(TABLE, &row.key(), &serde_json::to_vec(&row)?))
-            .await?;
-        Ok(attempt)
+        attempt.store(server).await
+    }
+
+    /// Notes that a user has left, and returns its attempt if that has changed.
+    pub async fn note_leave(
+        server: &Server,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<Option<Self>, JobError> {
+        match Self::stored(server, room_id, user).await?.filter(|it| !it.has_left) {
+            Some(attempt) => Self { has_left: true, ..attempt }.store(server).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     pub async fn all(server: &Server) -> Vec<Self> {
@@ -75,7 +92,9 @@ impl Attempt {
         let Self { room_id, user, via, asked_ms, .. } = self;
         let is_open = async || {
             now_ms() - asked_ms < LIFETIME.as_millis() as i64
-                && self.stored(server).await.is_ok_and(|it| it.as_ref() == Some(self))
+                && Self::stored(server, room_id, user)
+                    .await
+                    .is_ok_and(|it| it.as_ref() == Some(self))
                 && server.joins.has_unverified(room_id, user).await.unwrap_or(false)
         };
         while is_open().await {
@@ -90,20 +109,31 @@ impl Attempt {
 
     pub async fn end(self, server: &Server) {
         let delete = server.records().run(move |records| {
-            let is_newest = records.get(TABLE, &self.key())? == Some(serde_json::to_vec(&self)?);
-            if is_newest { records.delete(TABLE, &self.key()) } else { Ok(()) }
+            let is_newest = records.get(TABLE, &key(&self.room_id, &self.user))?
+                == Some(serde_json::to_vec(&self)?);
+            if is_newest { records.delete(TABLE, &key(&self.room_id, &self.user)) } else { Ok(()) }
         });
         // Only the disk can fail here, and that stops the server.
         let _ = delete.await;
     }
 
-    async fn stored(&self, server: &Server) -> Result<Option<Self>, JobError> {
-        let key = self.key();
+    async fn store(self, server: &Server) -> Result<Self, JobError> {
+        let (key, row) = (key(&self.room_id, &self.user), self.clone());
+        server.records().run(move |it| it.put(TABLE, &key, &serde_json::to_vec(&row)?)).await?;
+        Ok(self)
+    }
+
+    async fn stored(
+        server: &Server,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<Option<Self>, JobError> {
+        let key = key(room_id, user);
         let row = server.records().run(move |it| it.get(TABLE, &key)).await?;
         Ok(row.and_then(|it| serde_json::from_slice(&it).ok()))
     }
+}
 
-    fn key(&self) -> Vec<u8> {
-        serde_json::json!([self.room_id, self.user]).to_string().into()
-    }
+fn key(room_id: &RoomId, user: &str) -> Vec<u8> {
+    serde_json::json!([room_id, user]).to_string().into()
 }

@@ -33,6 +33,18 @@ pub(crate) async fn resume(server: Arc<Server>) {
     }
 }
 
+/// Has a user's unverified join followed by a leave instead, if that join turns out to be taken.
+pub(super) async fn note_leave(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    user: &str,
+) -> Result<(), MatrixError> {
+    if let Some(attempt) = Attempt::note_leave(server, room_id, user).await? {
+        server.spawn(finish_if_taken(server.clone(), attempt));
+    }
+    Ok(())
+}
+
 /// Goes on with a join that has not been verified, once a contact says that the room has its user by it.
 /// That user could not do so itself: its invite is used up, and it may know no server of the room.
 async fn finish_if_taken(server: Arc<Server>, attempt: Attempt) {
@@ -42,7 +54,15 @@ async fn finish_if_taken(server: Arc<Server>, attempt: Attempt) {
             break;
         }
         let (Attempt { room_id, via, .. }, draft) = (&attempt, attempt.draft());
-        if let Some(clients) = server.client_api.get()
+        if attempt.has_left {
+            let user = &draft.sender;
+            if change_through(&server.matrix, via, room_id, user, Change::Leave, "{}", None)
+                .await
+                .is_ok()
+            {
+                break;
+            }
+        } else if let Some(clients) = server.client_api.get()
             && let Ok(_place) = clients.reserve_room(&draft.sender, room_id).await
         {
             let _ = join_as_newcomer(&server, room_id, &draft, via).await;
