@@ -6,10 +6,10 @@
 
 **Cause.** Whoever brings a notarised document chooses which one, and nobody else was asked.
 
-**Fix.** Before a key that is known only in that way signs a request, our notaries are asked, and its own server if they fail or take a second. If nobody answers the key counts, and is asked about again in the background.
+**Fix.** Before a key that is known only in that way signs a request, all our notaries are heard, and its own server if they fail or take a second. If nobody answers the key counts, and is asked about again in the background.
 
 **What else was weighed.** Asking only in the background would let the thief's first requests through.
 
-**Test.** The scenario `staple-does-not-revive-a-retired-key`.
+**Test.** The scenarios `staple-does-not-revive-a-retired-key` and `unaware-notary-revives-no-retired-key`. The second failed while the first answer was enough.
 
 **Cost.** With `federation.notaries`, a server's first request in each run waits for a round trip to a notary. A retirement that the notary has not heard of is still missed for up to seven days.

@@ -262,12 +262,14 @@ def folder_from_before_a_move_is_old_after_an_early_start():
         require(server.membership(room, user) == "ban", "the old folder passes for current, and lacks an acknowledged ban")
 
 
+@must_hold
 def restored_room_outlasts_the_upgrade():
     """Under the earlier version, a room is deleted on both replicas. With B off the list, A is restored from before that, and people talk
     in the room again. Both are upgraded, and B is put back on the list. The room must stay. In the control A is upgraded before its restore."""
     with set_up():
         servers = a, b = running_replicas(Versioned, "AB")
         require_alike(servers, room := a.create(), a.say(room))
+        time.sleep(4)  # or B may see a later disk than the backup's, which is a loss of its own
         archive, settings = a.backup(), list(a.flags)
         for server in servers:
             server.do("delete-room", room)

@@ -110,7 +110,13 @@ pub(crate) async fn guard(
     // The record of a join is not in its room's file, so the room's other servers cannot give it back.
     let is_about_join = request_method == Method::GET && is_among(&["/join", "/join/state"]);
     let is_denial = response.status() == StatusCode::NOT_FOUND;
-    match is_denial && may_have_lost(&server, room_id.as_ref(), is_about_join) {
+    let may_have_been_parked = || {
+        route.as_str().ends_with("{event_id}")
+            && server.losses().all().iter().any(|it| it.is_replaced_by_import())
+    };
+    match is_denial
+        && (may_have_lost(&server, room_id.as_ref(), is_about_join) || may_have_been_parked())
+    {
         true => Err(errors::unavailable(MAY_HAVE_LOST)),
         false => Ok(response),
     }

@@ -16,12 +16,13 @@ use roomstate_node::intake::keep_evicting;
 use roomstate_node::join::resident::Resident;
 use roomstate_node::key_exchange::{complete_documents, prepare_for_join, seek_lost_keys};
 use roomstate_node::rooms::{
-    keep_checking_restrictions, keep_loading, keep_removing_damaged_copies, keep_resuming,
+    idle, keep_checking_restrictions, keep_loading, keep_removing_damaged_copies, keep_resuming,
     keep_scrubbing, keep_warming_up,
 };
 use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 use roomstate_store::Loss;
 use roomstate_users::Users;
+use tokio::sync::Notify;
 
 use crate::api::user_host::UserHost;
 use crate::sync_host::SyncHost;
@@ -162,7 +163,7 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
     })
 }
 
-/// Makes the other copies of the data folder old: at once, or when this one has caught up after its loss.
+/// Makes the other copies of the data folder old: at once, or after a loss when this one or any of its rooms has caught up.
 fn outdate_other_folders(server: &Server) -> Result<()> {
     let (folder, records) = (server.folder().clone(), server.records().clone());
     let outdate = move |it: &mut _| roomstate_store::outdate_other_copies(&folder, it);
@@ -171,11 +172,23 @@ fn outdate_other_folders(server: &Server) -> Result<()> {
     if is_current(&losses.borrow()) {
         return Ok(records.transact(outdate)?);
     }
-    server.spawn(async move {
-        if losses.wait_for(is_current).await.is_ok() {
-            // A failure stops the server.
-            let _ = records.run(outdate).await;
+    let serving = Arc::new(Notify::new());
+    let tell = serving.clone();
+    server.rooms.for_each_room(move |room| {
+        let (tell, mut summary) = (tell.clone(), room.watch());
+        async move {
+            if idle(summary.wait_for(|it| it.standing.is_serving())).await.is_ok() {
+                tell.notify_one();
+            }
         }
+    });
+    server.spawn(async move {
+        tokio::select! {
+            true = async { losses.wait_for(is_current).await.is_ok() } => {}
+            () = serving.notified() => {}
+        }
+        // A failure stops the server.
+        let _ = records.run(outdate).await;
     });
     Ok(())
 }

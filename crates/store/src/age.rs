@@ -8,6 +8,7 @@ use roomstate_event::RoomId;
 use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_forbidden};
+use crate::folder::SUCCESSOR_NOTE;
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, copied, format};
 
@@ -123,7 +124,8 @@ fn lacks_nothing(folder: &Folder, room_id: &RoomId) -> bool {
     let file = folder.room_file(room_id);
     let noted = folder.age_note(&file).and_then(|note| CommitCount::events_in(&note));
     let imported = || Database::open(&file).and_then(|mut it| sum_of_listed(&mut it));
-    noted.is_some_and(|noted| imported().is_ok_and(|it| it == noted))
+    let has_gone_on = folder.notes().is_some_and(|it| it.join(SUCCESSOR_NOTE).exists());
+    !has_gone_on && noted.is_some_and(|noted| imported().is_ok_and(|it| it == noted))
 }
 
 fn record_loss(folder: &Folder, records: &mut Database, age: Age) -> io::Result<()> {

@@ -27,7 +27,7 @@ pub(crate) fn take_in_their_notes(folder: &Folder, records: &mut Database) -> io
 }
 
 /// Makes a folder's other copies old, but for those on which a twin is running. The server must be
-/// listening and have no loss to catch up with, or a start by mistake would outdate the right folder.
+/// listening and have begun to serve, or a start by mistake would outdate the right folder.
 pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Result<()> {
     let Some(own) = folder.notes() else { return Ok(()) };
     let is_stopped = |notes: &&PathBuf| owner_of(notes).is_none_or(|it| !lock::is_locked(&it.1));

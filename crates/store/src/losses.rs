@@ -100,6 +100,11 @@ impl Loss {
             && (self.cause == Cause::Damaged || self.detail.starts_with(RECORDS_SET_ASIDE))
     }
 
+    /// Whether rooms were imported in the place of the lost folder, and serve without what it had parked.
+    pub fn is_replaced_by_import(&self) -> bool {
+        self.detail == REPLACED
+    }
+
     /// Whether a replica has come only after it, and so may have a copy of any age.
     pub fn is_older_than(&self, replica: &ServerName) -> bool {
         self.later_replicas.contains(replica)

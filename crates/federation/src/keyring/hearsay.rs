@@ -39,7 +39,7 @@ impl Keyring {
         }
     }
 
-    /// Asks our notaries, and the key's own server if they fail or are slow.
+    /// Asks all our notaries, and the key's own server if they fail or are slow.
     async fn look_up(self, key: KeyName, address: Option<IpAddr>) {
         let (server, key_id) = &key;
         let is_open = || self.0.archive.lock().lookup_of(server, key_id) != Lookup::Answered;
@@ -48,7 +48,7 @@ impl Keyring {
             attempts
                 .push(self.ask(notary, QUERY_PATH, std::slice::from_ref(&key)).map(drop).boxed());
         }
-        let notaries = async { while is_open() && attempts.next().await.is_some() {} };
+        let notaries = async { while attempts.next().await.is_some() {} };
         let _ = timeout(Timers::DEFAULT.keys.key_head_start, notaries).await;
         attempts.push(self.fetch_directly(server, key_id, address).boxed());
         while is_open() && attempts.next().await.is_some() {}

@@ -63,10 +63,6 @@ struct Page {
     version: u64,
     /// Whether the answering server's own list is known to be complete.
     is_complete: bool,
-    /// For a replica, whether the answering server [can stand in](Replicas::can_stand_in_for) for
-    /// the others even if it is not.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    can_stand_in: bool,
     /// For a replica, whether the answering server has lost something that no replica has given back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_lost: bool,
@@ -343,7 +339,7 @@ pub(super) async fn ask_if_complete(
 
 impl Page {
     fn require_complete(&self) -> Result<(), ClientError> {
-        match self.is_complete || self.can_stand_in {
+        match self.is_complete {
             true => Ok(()),
             false => Err(ClientError::BadResponse("it is catching up itself".into())),
         }
@@ -366,8 +362,11 @@ async fn hold_rooms_of(
     standing: Standing,
 ) -> Result<Page, ClientError> {
     if seen == UNSEEN {
-        // What is taken before a replica's run is known does not count.
-        if replicas.0.syncing.runs.of(replica).is_none() {
+        // What is taken before a replica's run is known does not count. And how rows are taken depends
+        // on whether it has seen a later disk.
+        if replicas.0.syncing.runs.of(replica).is_none()
+            || !replicas.0.generations.is_examined_by(replica)
+        {
             read_page(replicas, replica, seen, "").await?;
         }
         // The keys of the rooms' create events come first, and so does which rooms were deleted.
@@ -547,7 +546,6 @@ async fn serve_rooms(
         page.own_loss = generations.own_loss_for(&origin).await?;
         let theirs = view.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
         page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);
-        page.can_stand_in = replicas.can_stand_in_for(&origin);
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick, refills });
         let memory = generations.swap(origin.clone(), new, query.lacks_records).await?;
         (page.generation, page.lacks_records) = (memory.generation, memory.lacks_records);

@@ -16,18 +16,6 @@ impl Replicas {
         self.0.in_sync.peek(|it| it.may_be_out(now().time))
     }
 
-    /// Whether a replica may catch up with this server alone, which may have yet to hear the others.
-    /// Both the notes and that replica must have found this disk current. And a server that has
-    /// fenced it off knows that the others have gone on.
-    pub(super) fn can_stand_in_for(&self, name: &ServerName) -> bool {
-        let context = &self.0.context;
-        self.0.generations.is_examined_by(name)
-            && context.folder.has_notes_outside()
-            && context.losses.outstanding().is_empty()
-            && context.loss_of_rooms().is_none()
-            && !self.0.in_sync.peek(|it| it.has_fenced_off(name))
-    }
-
     /// Succeeds once this server has all that any replica had acknowledged before the call.
     pub async fn catch_up(&self) -> Result<(), JobError> {
         let began = now().time;

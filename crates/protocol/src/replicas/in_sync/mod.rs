@@ -259,7 +259,7 @@ impl InSync {
     }
 
     /// Whether no copy to or from this replica counts.
-    pub fn has_fenced_off(&self, name: &ServerName) -> bool {
+    fn has_fenced_off(&self, name: &ServerName) -> bool {
         self.to_store().is_some_and(|it| it.replica == *name)
     }
 
