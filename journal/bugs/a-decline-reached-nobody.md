@@ -12,4 +12,4 @@
 
 **Cost.** A repeated invite gets 502 while the invited server is down.
 
-**What failed.** Keeping failed declines for later was not built: junk inviters could fill that queue.
+**What failed.** Keeping failed declines for later was at first not built, since junk inviters could fill that queue. It [now has a bound](a-confirmed-decline-was-never-made.md).

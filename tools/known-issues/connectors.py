@@ -181,6 +181,7 @@ def new_room_s_invite_is_made_or_refused():
     eventually(30, lambda: require(ada.membership(room, bob) == "invite", f"the request got 200 with {list(reply.json)}, and nobody is invited"))
 
 
+@must_hold
 def confirmed_decline_is_made():
     """Bob declines while the inviter's server has restarted and says 503. In the control it is ready."""
     with set_up():
@@ -202,6 +203,7 @@ def confirmed_decline_is_made():
     eventually(30, lambda: require((it := ada.membership(room, bob)) == "leave", f"the decline got {reply}, and the room says {it}"))
 
 
+@must_hold
 def return_to_a_readable_room_is_synced_in_order():
     """Bob's resident leaves, Ada speaks, and Bob returns. The room has become `world_readable` meanwhile, but not in the control."""
     with set_up():
@@ -229,6 +231,7 @@ def return_to_a_readable_room_is_synced_in_order():
     require(within(40, has_both), f"the syncs give only {bodies(bob.timelines[room])}")
 
 
+@must_hold
 def new_name_reaches_a_room_that_is_joined_meanwhile():
     """Bob joins a room and sets his display name at the same time, five times. In the control he does one after the other."""
     with set_up():
@@ -246,6 +249,7 @@ def new_name_reaches_a_room_that_is_joined_meanwhile():
         play(f"Bob {number}")
 
 
+@must_hold
 def kick_is_synced_after_a_knock():
     """Bob is kicked, and knocks by the local API before his client syncs. In the control he does not knock."""
     with set_up():
@@ -260,6 +264,7 @@ def kick_is_synced_after_a_knock():
     eventually(5, lambda: require(bob.sync() and bob.places[room] != "join", "his client still takes him for joined"))
 
 
+@must_hold
 def synapse_s_rate_limit_on_aliases_is_a_wait():
     """Ada looks up an alias of a Synapse with its default limit, 90 times at once. In the control it has no limit."""
     with set_up():
@@ -273,6 +278,7 @@ def synapse_s_rate_limit_on_aliases_is_a_wait():
     require(not wrong, f"{len(wrong)} get {wrong and wrong[0]}")
 
 
+@must_hold
 def module_refuses_a_join_that_no_witness_was_asked_about():
     """A Synapse with the module's defaults joins through its only witness, which holds the room. In the control it joins through A."""
     with set_up():

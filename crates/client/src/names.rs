@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, json};
 use roomstate_federation::MatrixError;
 use roomstate_node::{Condition, Draft};
 use roomstate_protocol::{Backoff, Timers};
@@ -66,6 +66,20 @@ impl Drop for Naming {
         }
         self.api.may_owe_names.notify_one();
     }
+}
+
+/// Follows a `join` with its user's name, if that has changed since it was drafted. The request for that
+/// name may not have seen the room yet.
+pub(crate) async fn follow_join(
+    api: &Arc<Api>,
+    room_id: &RoomId,
+    join: &Draft,
+) -> Result<(), MatrixError> {
+    let drafted = json::get(&join.content, "displayname").and_then(json::string);
+    if drafted.as_deref() != api.accounts.display_name(&join.sender).as_deref() {
+        Naming::begin(api, &join.sender, vec![room_id.clone()], None).await?.send().await;
+    }
+    Ok(())
 }
 
 /// Sends the names that no request is about to.

@@ -85,6 +85,14 @@ impl MatrixError {
         self
     }
 
+    /// Passes on the soonest of other servers' retry hints, if there is one. None can ask for more than a minute.
+    pub fn with_soonest_retry(self, hints: impl IntoIterator<Item = Duration>) -> Self {
+        match hints.into_iter().min() {
+            Some(hint) => self.with("retry_after_ms", hint.as_millis().min(60_000) as u64),
+            None => self,
+        }
+    }
+
     /// Whether the body has a field of this name.
     pub fn has(&self, name: &str) -> bool {
         self.fields.contains_key(name)

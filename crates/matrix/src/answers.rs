@@ -30,9 +30,22 @@ pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -
         _ => None,
     });
     let refusal = refusals.min_by_key(|it| (it.status == 404, it.status == 429));
-    let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
+    let mut error = refusal.unwrap_or_else(|| bad_gateway("M_UNKNOWN", "", failures));
     error.message = format!("no server took {what} ({})", each.join("; "));
     error
+}
+
+/// A 502, with a retry hint if one of the servers has given one.
+pub(crate) fn bad_gateway<T>(
+    errcode: &'static str,
+    message: &str,
+    failures: &[(T, ClientError)],
+) -> MatrixError {
+    let hints = failures.iter().filter_map(|(_, error)| match error {
+        ClientError::Refused(error) => error.retry_after(),
+        _ => None,
+    });
+    MatrixError::new(StatusCode::BAD_GATEWAY, errcode, message).with_soonest_retry(hints)
 }
 
 /// The copy of our own event that `signer` has returned, if it is the same and both have signed.

@@ -8,7 +8,9 @@ use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
 use roomstate_node::author::{Elsewhere, Planner, Taker};
 use roomstate_node::join::{LeftBehind, require_join_holds};
 use roomstate_node::rooms::{membership_in, remaining_without_us};
-use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source};
+use roomstate_node::{
+    Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
+};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
 use serde::Deserialize;
@@ -17,6 +19,7 @@ use super::Change;
 use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
 use super::backfill::{Backfill, add_holders};
+use super::invites::declines::close_and_owe;
 use super::invites::standing::inviters_ahead;
 use super::invites::{Stripped, stripped};
 
@@ -51,6 +54,30 @@ pub(crate) struct Receipt {
     knock_room_state: Vec<Raw>,
 }
 
+/// Some residents, and those that they refer to, which are tried in turn.
+pub(crate) struct Residents<'a> {
+    own_name: &'a str,
+    untried: VecDeque<ServerName>,
+    pub failures: Vec<(ServerName, ClientError)>,
+}
+
+impl<'a> Residents<'a> {
+    pub fn new(matrix: &'a Matrix, names: &[ServerName]) -> Self {
+        Self { own_name: matrix.name(), untried: names.to_vec().into(), failures: Vec::new() }
+    }
+
+    pub fn next_untried(&mut self) -> Option<ServerName> {
+        self.untried.pop_front().filter(|_| self.failures.len() < MAX_RESIDENTS)
+    }
+
+    pub fn note_failure(&mut self, resident: ServerName, error: ClientError) {
+        self.untried.extend(referred(&error));
+        self.failures.push((resident, error));
+        self.untried
+            .retain(|name| name != self.own_name && self.failures.iter().all(|it| it.0 != *name));
+    }
+}
+
 /// Has the first of some residents that will take a user's change. After a knock, it also
 /// returns what that server says about the room.
 ///
@@ -83,8 +110,8 @@ pub async fn change_through(
         super::invites::close_invites(matrix, room_id, user).await?;
         return Ok((event, Vec::new()));
     }
-    let (mut untried, mut failures) = (VecDeque::from(residents.to_vec()), Vec::new());
-    while let Some(resident) = untried.pop_front().filter(|_| failures.len() < MAX_RESIDENTS) {
+    let mut residents = Residents::new(matrix, residents);
+    while let Some(resident) = residents.next_untried() {
         let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
         let attempt = match (handshake.propose(content).await, planner) {
             (Ok(Proposal { event, by_roomstate }), Some(planner)) => {
@@ -107,20 +134,18 @@ pub async fn change_through(
                 handshake.conclude(&event, by_roomstate).await?;
                 return Ok((event, stripped(&receipt.knock_room_state)));
             }
-            Err(error) => {
-                failures.push((resident, error));
-                untried.extend(failures.last().into_iter().flat_map(|(_, error)| referred(error)));
-                untried.retain(|name| {
-                    name != matrix.name() && failures.iter().all(|it| it.0 != *name)
-                });
-            }
+            Err(error) => residents.note_failure(resident, error),
         }
     }
+    let failures = residents.failures;
     let error = all_failed(&format!("the {}", change.as_str()), &failures);
-    // The invite is forgotten here all the same. Otherwise servers that never answer could keep the
-    // table of invites full for good.
     if change == Change::Leave {
-        super::invites::close_invites(matrix, room_id, user).await?;
+        let (matrix, room_id, user, content) =
+            (matrix.clone(), room_id.clone(), user.to_owned(), content.to_owned());
+        errors::detached(async move {
+            close_and_owe(&matrix, (&room_id, &user), &content, &failures).await
+        })
+        .await?;
     }
     Err(error)
 }
@@ -167,7 +192,7 @@ pub async fn takers_of_leave(
 }
 
 /// A server in the room knows its policy server, and must not have another take what that refuses.
-async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixError> {
+pub(crate) async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixError> {
     let room_id = event.room_id().into();
     Ok(match (matrix.members.taking_part(&room_id), matrix.rooms.get(&room_id)) {
         (Some(member), _) => member.approved(event).await?,
@@ -179,7 +204,7 @@ async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixError> {
 }
 
 /// Whether one of our users is joined to the room, which we hold or are a member of.
-async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
+pub(crate) async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
     if matrix.members.taking_part(room_id).is_some() {
         return Ok(true);
     }
@@ -250,10 +275,16 @@ impl Handshake<'_> {
 
     /// Brings our own view of the room up to a change that the resident has taken.
     async fn conclude(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
-        let Self { matrix, resident, room_id, change, .. } = *self;
+        let Self { matrix, resident, .. } = *self;
         roomstate_node::own_users::note(&matrix.rooms.context().records, event.sender()).await?;
         super::invites::close_answered(matrix, event).await?;
         super::knocks::note(matrix, event, resident).await?;
+        self.take_in(event, by_roomstate).await
+    }
+
+    /// The part of that which concerns the room's events.
+    pub async fn take_in(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
+        let Self { matrix, resident, room_id, change, .. } = *self;
         match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {
             (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,
             // The resident passes the event on to every server but ours.

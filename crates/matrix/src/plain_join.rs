@@ -21,7 +21,7 @@ use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{sleep, timeout};
 
 use super::Matrix;
-use super::answers::all_failed;
+use super::answers::{all_failed, bad_gateway};
 use super::backfill::{Backfill, add_holders, mend_state_before};
 use super::handshake::{Handshake, Proposal, Receipt};
 
@@ -89,8 +89,7 @@ async fn begin(
     let is_final =
         2 * agreeing > contacts.len() && matches!(error.status.as_u16(), 400 | 403 | 404);
     if !is_final && error.status != StatusCode::TOO_MANY_REQUESTS {
-        error =
-            MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", error.message);
+        error = bad_gateway("M_UNABLE_TO_AUTHORISE_JOIN", &error.message, &failures);
     }
     Err(error)
 }

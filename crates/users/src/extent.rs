@@ -27,6 +27,9 @@ pub(crate) struct Extent {
     /// redactions that are not obeyed. One that a later extent no longer lists is news.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<usize>,
+    /// Those of them whose events a member's timeline has a second time, whole. They are never news.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub repeated: Vec<usize>,
     /// The positions in the log of the heads that give the state.
     pub heads: Vec<usize>,
     pub joined: u64,
@@ -59,7 +62,8 @@ pub(crate) struct FedState {
 impl Extent {
     /// The events that it withholds, and a `later` one does not.
     pub fn released_by(&self, later: &Self) -> impl Iterator<Item = usize> {
-        self.withheld.iter().copied().filter(|it| *it < later.end && !later.withheld.contains(it))
+        let unseen = self.withheld.iter().copied().filter(|it| !self.repeated.contains(it));
+        unseen.filter(|it| *it < later.end && !later.withheld.contains(it))
     }
 
     /// Whether one of its events has been given before some `late` one, which then comes out of order.

@@ -152,12 +152,15 @@ class Joins:
             except SynapseError:
                 break
         # Each template is judged by what the witnesses have said to that one.
-        made, unvouched = min(unproven, key=lambda it: self._config.refuses(it[1].lacks_room))
+        made, unvouched = min(unproven, key=lambda it: self._refuses(it[1]))
         self._refuse_or_warn(room_id, unvouched)
         return made
 
+    def _refuses(self, why: Unvouched) -> bool:
+        return self._config.refuses(why.lacks_room and not why.is_unasked)
+
     def _refuse_or_warn(self, room_id: str, why: Unvouched):
-        if self._config.refuses(why.lacks_room):
+        if self._refuses(why):
             self._metrics.joins("refused").inc()
             raise SynapseError(502, f"Cannot verify the room's state: {why}", Codes.UNKNOWN)
         self._metrics.joins("unverified").inc()

@@ -65,6 +65,8 @@ class Unvouched(Exception):
     suspects_contact: bool = False
     # Whether `threshold` witnesses say that they lack the room, and too few are left.
     lacks_room: bool = False
+    # Whether the contact is the only witness, so that none has said anything.
+    is_unasked: bool = False
     # Whether `threshold` witnesses have that state only on a word that does not count.
     is_beyond_gap: bool = False
 
@@ -217,6 +219,7 @@ class Witnesses:
         return Unvouched(
             why_unvouched(self._config, contact, votes, failures),
             suspects_contact=len(self._config.witnesses) - absent >= threshold,
+            is_unasked=self._config.witnesses == [contact],
             lacks_room=absent >= min(threshold, others) and others - absent < threshold,
             is_beyond_gap=uncounted >= threshold,
         )

@@ -34,7 +34,7 @@ class DefaultSettings(JoinTest):
         }
         joining = self.own.hs.get_federation_handler()
         try:
-            self.made = await joining._make_and_verify_event(
+            await joining._make_and_verify_event(
                 contacts, self.room.id, self.user, "join", {}
             )
         except SynapseError as error:
@@ -61,8 +61,9 @@ class DefaultSettings(JoinTest):
 
     @in_reactor
     async def test_the_only_witness_as_second_contact_excuses_no_other_template(self):
-        await self.outcome("lacks_parent", contacts=("contact", "w1"), witnesses=["w1"])
-        self.assertEqual(self.made[0], "w1")
+        for contacts in ("contact", "w1"), ("w1",):
+            outcome = await self.outcome("lacks_parent", contacts=contacts, witnesses=["w1"])
+            self.assertEqual(outcome, "refused", contacts)
 
 
 class Redactions(JoinTest):

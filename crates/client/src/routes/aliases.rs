@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use roomstate_event::{RoomId, json};
 use roomstate_federation::{ClientError, MatrixError, escape};
+use roomstate_node::errors;
 use roomstate_protocol::join::RoomAddress;
 use ruma::RoomAliasId;
 use ruma::api::client::alias::{create_alias, delete_alias, get_alias};
@@ -74,6 +75,13 @@ pub(super) async fn ask<T: DeserializeOwned>(
     async { request.send().await?.json().await }.await.map_err(|error| match error {
         ClientError::Refused(error) if error.status == 404 => {
             MatrixError::not_found(format!("{server} does not know it"))
+        }
+        ClientError::Refused(error) if error.status == 429 => {
+            errors::overloaded(format!("{server} is busy")).with_soonest_retry(error.retry_after())
+        }
+        ClientError::Refused(error) if error.status == 503 => {
+            errors::unavailable(format!("{server} is not ready"))
+                .with_soonest_retry(error.retry_after())
         }
         _ => MatrixError::new(
             StatusCode::BAD_GATEWAY,

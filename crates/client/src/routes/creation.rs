@@ -80,10 +80,12 @@ pub(super) async fn create_room(
         let fingerprint = hash(&format!("{user} {}", String::from_utf8_lossy(&body)));
         let keys = request.invite.iter().map(|it| (format!("{fingerprint} {it}"), it.as_str()));
         let mut keys = Vec::from_iter(keys);
+        let join = drafts[0].clone();
         let room_id = match room_that_lacks_invites(&api, &user, &mut keys).await? {
             Some(room_id) => room_id,
             None => create_once(&api, fingerprint, (new, drafts), alias.as_deref()).await?,
         };
+        crate::names::follow_join(&api, &room_id, &join).await?;
         let mut content = json!({"membership": "invite"});
         request.is_direct.then(|| content["is_direct"] = true.into());
         let invite =

@@ -71,9 +71,15 @@ async fn join_through(
     api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
     let place =
         if is_held { None } else { Some(places::reserve(api, user, Some(&room_id)).await?) };
-    let joining = api.host.join(room_id.clone(), own_join(api, user, reason), via);
+    let (shared, room, draft) = (api.clone(), room_id.clone(), own_join(api, user, reason));
     // The join goes on if the client hangs up, and so keeps its place, and is followed by the display name.
-    let basis = errors::detached(async move { (joining.await, place).0 }).await?;
+    let basis = errors::detached(async move {
+        let joined = (shared.host.join(room.clone(), draft.clone(), via).await, place).0;
+        // One that has failed may have been made.
+        crate::names::follow_join(&shared, &room, &draft).await?;
+        joined
+    })
+    .await?;
     api.users.settle(&room_id).await?;
     reply_json(json!({"room_id": room_id, "org.roomstate.join": basis}))
 }

@@ -1,6 +1,6 @@
 //! Display names, of our users and of other servers'.
 
-use roomstate_event::{is_user_of, server_of};
+use roomstate_event::{RoomId, is_user_of, server_of};
 use roomstate_federation::{MatrixError, escape};
 use roomstate_node::errors;
 use roomstate_users::Membership;
@@ -66,19 +66,25 @@ pub(super) async fn set_display_name(
             "a display name has at most {MAX_NAME_CHARS} characters"
         )));
     }
-    let rooms = api
-        .users
-        .rooms_of(&user)
-        .await?
-        .into_iter()
-        .filter(|it| it.membership() == Membership::Join);
-    let rooms = Vec::from_iter(rooms.map(|it| it.room_id));
+    let rooms = joined_rooms(&api, &user).await?;
     api.limits.sends.take(&user, 1 + rooms.len())?;
-    let naming = Naming::begin(&api, &user, rooms, Some(name)).await?;
-    api.accounts.table.acknowledge(&user).await?;
     errors::detached(async move {
+        let naming = Naming::begin(&api, &user, rooms.clone(), Some(name)).await?;
+        // A join that has ended in between has seen only the old name.
+        let mut further = joined_rooms(&api, &user).await?;
+        further.retain(|it| rooms.binary_search(it).is_err());
+        if !further.is_empty() {
+            Naming::begin(&api, &user, further, None).await?;
+        }
+        api.accounts.table.acknowledge(&user).await?;
         naming.send().await;
         done()
     })
     .await
+}
+
+/// In the order of their IDs.
+async fn joined_rooms(api: &Api, user: &str) -> Result<Vec<RoomId>, MatrixError> {
+    let rooms = api.users.rooms_of(user).await?.into_iter();
+    Ok(rooms.filter(|it| it.membership() == Membership::Join).map(|it| it.room_id).collect())
 }

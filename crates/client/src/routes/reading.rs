@@ -8,7 +8,7 @@ use roomstate_event::{RoomId, json};
 use roomstate_federation::MatrixError;
 use roomstate_node::JobError;
 use roomstate_node::rooms::membership_of;
-use roomstate_users::{Direction, Entries, Membership, Reader, ShownEvent};
+use roomstate_users::{Direction, Entries, Reader, ShownEvent};
 use ruma::api::client::config::get_room_account_data;
 use ruma::api::client::membership::{get_member_events, joined_members, joined_rooms};
 use ruma::api::client::message::get_message_events;
@@ -38,9 +38,7 @@ pub(super) async fn joined_rooms(
     session: Session,
     _: joined_rooms::v3::Request,
 ) -> Answer {
-    let rooms = call.api.users.rooms_of(&session.user).await?.into_iter();
-    let joined = rooms.filter(|it| it.membership() == Membership::Join).map(|it| it.room_id);
-    reply_json(json!({"joined_rooms": Vec::from_iter(joined)}))
+    reply_json(json!({"joined_rooms": call.api.users.all_joined_rooms(&session.user).await?}))
 }
 
 /// The only account data is the status, which `/sync` gives too.

@@ -147,7 +147,9 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
     for news @ RoomNews { room_id, .. } in &news.rooms {
         match news.membership {
             Membership::Join => drop(rooms.join.insert(room_id, writer.room(news))),
-            Membership::Leave | Membership::Ban => {
+            // Clients are not told of knocks, but must learn that they are out.
+            Membership::Knock if !news.has_left => {}
+            Membership::Leave | Membership::Ban | Membership::Knock => {
                 drop(rooms.leave.insert(room_id, writer.room(news)))
             }
             Membership::Invite => {
@@ -155,7 +157,6 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
                 let events = events.filter(|it| !crate::events::is_too_deep(it.get())).collect();
                 rooms.invite.insert(room_id, InvitedRoom { invite_state: Events { events } });
             }
-            Membership::Knock => {}
         }
     }
     let json = serde_json::to_vec(&Response { next_batch: news.next.to_string(), rooms });

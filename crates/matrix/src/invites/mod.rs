@@ -7,6 +7,7 @@
 //! | hidden | our view of its room has something after it, or else its sender disowns it | that changes, as a resolution can undo a kick |
 //! | forgotten | its user answers, its sender's server sends a removal that cites it, or its room is deleted | it is delivered again |
 
+pub(super) mod declines;
 pub(super) mod notices;
 pub(super) mod sending;
 pub(super) mod standing;

@@ -7,6 +7,7 @@ use roomstate_federation::{ClientError, now_ms};
 use roomstate_node::member::Member;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{age_of, is_removal};
@@ -66,8 +67,9 @@ pub(crate) async fn owe_as_member(
     if ends_invite(event, &cited) { owe(matrix, server, event).await } else { Ok(()) }
 }
 
-/// Goes on with the notices that a restart has interrupted.
+/// Goes on with the notices and the declines that a restart has interrupted.
 pub(crate) async fn resume(matrix: Matrix) {
+    super::declines::resume(matrix.clone()).await;
     for notice in stored(&matrix).await.unwrap_or_default() {
         matrix.spawn(send(matrix.clone(), notice, None));
     }
@@ -135,11 +137,18 @@ async fn send(matrix: Matrix, notice: Notice, mut whole: Option<Raw>) {
 }
 
 async fn stored(matrix: &Matrix) -> Result<Vec<Notice>, JobError> {
-    let list = matrix.rooms.context().records.run(|records| {
-        let mut notices = Vec::new();
-        records
-            .each(TABLE, |_, json| notices.extend(serde_json::from_slice::<Notice>(json).ok()))?;
-        Ok(notices)
+    rows(matrix, TABLE).await
+}
+
+/// The readable rows of a table of the records.
+pub(super) async fn rows<T: DeserializeOwned + Send + 'static>(
+    matrix: &Matrix,
+    table: &'static str,
+) -> Result<Vec<T>, JobError> {
+    let list = matrix.rooms.context().records.run(move |records| {
+        let mut rows = Vec::new();
+        records.each(table, |_, json| rows.extend(serde_json::from_slice::<T>(json).ok()))?;
+        Ok(rows)
     });
     list.await
 }

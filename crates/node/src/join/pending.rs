@@ -3,7 +3,7 @@
 //! Such a user is in the room, whatever that copy says. It may be the copy from before a leave.
 
 use futures::future::join_all;
-use roomstate_event::{RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 
 use super::{JoinStatus, Joins, MAX_CONTACTS, Stage, refusals, saved};
 use crate::rooms::remaining_without_us;
@@ -54,7 +54,35 @@ impl Joins {
 
     /// Whether a join of a user's was signed and never verified.
     pub async fn has_unverified(&self, room_id: &RoomId, user: &str) -> Result<bool, JobError> {
-        Ok(!saved::signed_joins(&self.parts.records, room_id, user).await?.is_empty())
+        Ok(!self.unverified_of(room_id, user).await?.is_empty())
+    }
+
+    /// All such joins.
+    pub async fn unverified_of(
+        &self,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<Vec<EventId>, JobError> {
+        Ok(saved::signed_joins(&self.parts.records, room_id, user)
+            .await?
+            .iter()
+            .map(Pdu::id)
+            .collect())
+    }
+
+    /// Has nothing go on with some of them, since a leave is to end them. The next request signs a new one.
+    pub async fn give_up_unverified(
+        &self,
+        room_id: &RoomId,
+        user: &str,
+        ids: &[EventId],
+    ) -> Result<(), JobError> {
+        let joins = saved::signed_joins(&self.parts.records, room_id, user).await?;
+        let (ended, kept): (Vec<_>, _) = joins.into_iter().partition(|it| ids.contains(&it.id()));
+        if !ended.is_empty() {
+            saved::set_signed_joins(&self.parts.records, room_id, user, kept).await?;
+        }
+        Ok(())
     }
 
     /// Whether one of some contacts has such a join and its user in the room, unless some cannot tell.

@@ -160,7 +160,7 @@ pub(super) async fn stream(
 }
 
 impl From<RoomNews> for RoomUpdate {
-    fn from(RoomNews { room_id, membership, span, preview, status }: RoomNews) -> Self {
+    fn from(RoomNews { room_id, membership, span, preview, status, .. }: RoomNews) -> Self {
         let describe = |ShownEvent { pdu, .. }: &ShownEvent| StreamEvent {
             event_id: pdu.id(),
             redacted: !pdu.is_whole(),

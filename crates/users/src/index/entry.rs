@@ -42,6 +42,9 @@ pub(crate) struct Entry {
     /// When the stay before that ended.
     #[serde(default)]
     pub left_before: Option<u64>,
+    /// When the user last stopped being invited.
+    #[serde(default)]
+    pub invite_ended: Option<u64>,
     /// Whether the user has ever sent a membership. It outlasts the room.
     pub has_acted: bool,
 }
@@ -105,6 +108,9 @@ impl Entry {
             return;
         }
         self.changed = serial;
+        if before.0 == Membership::Invite {
+            self.invite_ended = Some(serial);
+        }
         if self.membership() == Membership::Join {
             self.left_before = self.left;
             (self.joined, self.stays, self.left) = (serial, self.stays.saturating_add(1), None);

@@ -56,6 +56,18 @@ impl Users {
         Ok(rooms)
     }
 
+    /// The rooms that a user has joined, for an answer that cannot name those that are [not covered](Self::not_covered).
+    pub async fn all_joined_rooms(&self, user: &str) -> Result<Vec<RoomId>, JobError> {
+        let following = self.following().await?;
+        for room_id in self.host.member_rooms() {
+            if self.is_restored(&room_id) && following.may_lack(&room_id, user) {
+                self.room_of(user, &room_id).await?;
+            }
+        }
+        let rooms = self.rooms_of(user).await?.into_iter();
+        Ok(rooms.filter(|it| it.membership() == Membership::Join).map(|it| it.room_id).collect())
+    }
+
     /// A user's place in one room, with all that the room has committed so far. If this server cannot
     /// tell, that is an error with a retry hint. A stranger is told nothing of the room's troubles.
     pub async fn room_of(
@@ -73,6 +85,7 @@ impl Users {
             let room = following.index.room_of(user, room_id);
             let Err(failure) = settled else { return Ok(room) };
             let is_concerned = room.as_ref().is_some_and(|it| it.entry.has_been_joined())
+                || self.is_restored(room_id)
                 || !matches!(
                     self.doubt_after(following, (user, room_id), &failure).await?,
                     None | Some(Doubt::Unproven)
@@ -175,6 +188,11 @@ impl Users {
         let settling = join_all(rooms.iter().map(|room_id| following.settle_for(room_id, user)));
         let refusal = |_| JobError::unavailable("this server is still reading its rooms");
         timeout(PATIENCE_FOR_ALL_ROOMS, settling).await.map(|_| following).map_err(refusal)
+    }
+
+    /// Whether only a member's witnesses can tell who is in its room, whatever loss the operator has accepted.
+    fn is_restored(&self, room_id: &RoomId) -> bool {
+        self.host.member(room_id).is_some_and(|it| it.is_in_charge() && it.is_restored())
     }
 
     /// Whether this server has signed a join for a user that its copy of the room has not resolved.

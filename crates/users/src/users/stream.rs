@@ -46,6 +46,8 @@ pub struct RoomNews {
     pub room_id: RoomId,
     /// The user's membership now.
     pub membership: Membership,
+    /// Whether a stay or an invite of the user's has ended since the token.
+    pub has_left: bool,
     /// The events and the state. An invited user has none, and nor has a room that is unavailable.
     pub span: Option<Arc<Span>>,
     /// What an invited user is told about the room, ending with the invite.
@@ -235,6 +237,7 @@ impl Users {
         let mut news = RoomNews {
             room_id: room_id.clone(),
             membership,
+            has_left: since != Since::Start && entry.left.max(entry.invite_ended) > since.serial(),
             span: None,
             preview: Vec::new(),
             status: None,

@@ -189,6 +189,21 @@ impl<'a> MemberView<'a> {
         Ok(positions.split_off(positions.len().saturating_sub(MAX_WITHHELD)))
     }
 
+    /// Those of an extent's withheld positions whose events it has again, whole.
+    async fn repeated(&self, extent: &Extent) -> Result<Vec<usize>> {
+        let mut positions = Vec::new();
+        for &position in &extent.withheld {
+            if let Some(blank) = self.stored(position..position + 1).await?.pop()
+                && let Some(newest) = self.member.stored_event(blank.event.pdu.id()).await?
+                && newest.event.pdu.is_whole()
+                && (newest.position as usize) < extent.end
+            {
+                positions.push(position);
+            }
+        }
+        Ok(positions)
+    }
+
     /// Whether some events cite one that has filled a gap only after an extent's end.
     async fn cite_later(&self, extent: &Extent, events: &[Found]) -> Result<bool> {
         let mut cited =
@@ -282,6 +297,7 @@ impl View for MemberView<'_> {
         let mut extent = Extent { end, print: epoch, is_narrowed: true, fed, ..Extent::default() };
         if let Some(earlier) = earlier {
             extent.withheld = self.withheld(&earlier.withheld, earlier.end..end).await?;
+            extent.repeated = self.repeated(&extent).await?;
         }
         // Our users may have been in the room since before the timeline.
         if (has_holes || before.is_none())

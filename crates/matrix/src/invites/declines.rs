@@ -1,0 +1,213 @@
+//! Declines that no server could take. The invite is closed here at once, so that its server cannot keep the
+//! user invited, and the leave is stored until a server has taken it or all have refused.
+//!
+//! Such a leave comes late. It may replace only the memberships that its user has turned down.
+
+use std::collections::HashMap;
+
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::{ClientError, MatrixError, now_ms};
+use roomstate_node::{JobError, LiveRoom, Priority};
+use roomstate_protocol::Timers;
+use serde::{Deserialize, Serialize};
+
+use super::{age_of, close_invites};
+use crate::handshake::{Handshake, Residents, approved, is_in};
+use crate::{Change, MEMBER, Matrix, membership_of};
+
+const TABLE: &str = "owed declines";
+/// Beyond this many, the inviter that is owed most loses its oldest.
+const MAX_DECLINES: usize = 1024;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Decline {
+    room_id: RoomId,
+    user_id: String,
+    /// The invites, and the joins that were signed for them and never verified.
+    ends: Vec<EventId>,
+    /// The inviter comes first.
+    takers: Vec<ServerName>,
+    content: String,
+    owed_since_ts: i64,
+}
+
+#[derive(PartialEq)]
+enum Progress {
+    Owed,
+    Over,
+}
+
+/// Closes a user's invites to a room after its leave has failed, and owes that leave unless all have refused it.
+pub(crate) async fn close_and_owe(
+    matrix: &Matrix,
+    (room_id, user): (&RoomId, &str),
+    content: &str,
+    failures: &[(ServerName, ClientError)],
+) -> Result<(), MatrixError> {
+    let mut ends = Vec::from_iter(matrix.invites.of(room_id, user).iter().map(|it| it.event_id));
+    let held = own_entry(matrix, room_id, user).await.ok().flatten();
+    ends.extend(held.filter(|it| membership_of(it).as_deref() == Some("invite")).map(|it| it.id()));
+    if ends.is_empty() || failures.iter().all(|it| is_final(&it.1)) {
+        return close_invites(matrix, room_id, user).await;
+    }
+    ends.extend(matrix.joins.unverified_of(room_id, user).await?);
+    let decline = Decline {
+        room_id: room_id.clone(),
+        user_id: user.into(),
+        ends,
+        takers: failures.iter().map(|it| it.0.clone()).collect(),
+        content: if content.len() <= super::MAX_CONTENT_BYTES { content } else { "{}" }.into(),
+        owed_since_ts: now_ms(),
+    };
+    if let Some(surplus) = surplus(&stored(matrix).await?) {
+        delete(matrix, surplus).await?;
+    }
+    let (row, records) = (decline.clone(), &matrix.rooms.context().records);
+    records.run(move |it| it.put(TABLE, &row.key(), &serde_json::to_vec(&row)?)).await?;
+    close_invites(matrix, room_id, user).await?;
+    matrix.joins.give_up_unverified(room_id, user, &decline.ends).await?;
+    matrix.spawn(keep_offering(matrix.clone(), decline));
+    Ok(())
+}
+
+/// Goes on with the declines that a restart has interrupted.
+pub(crate) async fn resume(matrix: Matrix) {
+    for decline in stored(&matrix).await.unwrap_or_default() {
+        matrix.spawn(keep_offering(matrix.clone(), decline));
+    }
+}
+
+async fn keep_offering(matrix: Matrix, decline: Decline) {
+    let (timers, age) = (&Timers::DEFAULT.matrix, || age_of(decline.owed_since_ts));
+    let mut pause = *timers.invite_looks.start();
+    while age() < timers.removal_notice {
+        tokio::time::sleep(pause).await;
+        if matches!(decline.offer(&matrix).await, Ok(Progress::Over)) {
+            break;
+        }
+        pause = (age() / 4).clamp(*timers.invite_looks.start(), *timers.invite_looks.end());
+    }
+    // Only the disk can fail here, and that stops the server.
+    let _ = delete(&matrix, &decline).await;
+}
+
+impl Decline {
+    async fn offer(&self, matrix: &Matrix) -> Result<Progress, MatrixError> {
+        let Self { room_id, user_id: user, .. } = self;
+        if let Some(progress) = self.obstacle(matrix).await? {
+            return Ok(progress);
+        }
+        let mut residents = Residents::new(matrix, &self.takers);
+        while let Some(resident) = residents.next_untried() {
+            let handshake =
+                Handshake { matrix, resident: &resident, room_id, user, change: Change::Leave };
+            let sent = match handshake.propose(&self.content).await.map(|it| it.event) {
+                Ok(leave) if self.ends.iter().any(|it| leave.auth_events().contains(it)) => {
+                    let leave = approved(matrix, leave).await?;
+                    // The resident may have held its template back until the user had joined.
+                    if let Some(progress) = self.obstacle(matrix).await? {
+                        return Ok(progress);
+                    }
+                    handshake.send(leave).await
+                }
+                Ok(_) => Err(ClientError::Refused(MatrixError::forbidden("the invite has ended"))),
+                Err(error) => Err(error),
+            };
+            match sent {
+                Ok((leave, _)) => {
+                    return handshake.take_in(&leave, false).await.map(|()| Progress::Over);
+                }
+                Err(error) => residents.note_failure(resident, error),
+            }
+        }
+        let is_refused = residents.failures.iter().all(|it| is_final(&it.1));
+        Ok(if is_refused { Progress::Over } else { Progress::Owed })
+    }
+
+    /// What this server itself knows against signing the leave now. A template can lie.
+    async fn obstacle(&self, matrix: &Matrix) -> Result<Option<Progress>, MatrixError> {
+        let Self { room_id, user_id: user, ends, .. } = self;
+        let (context, key) = (matrix.rooms.context(), self.key());
+        let invites = matrix.invites.of(room_id, user);
+        // An invite that is delivered again is a new question to its user.
+        if invites.iter().any(|it| ends.contains(&it.event_id))
+            || matrix.rooms.require_not_deleted(room_id).is_err()
+            || context.records.run(move |it| it.get(TABLE, &key)).await?.is_none()
+        {
+            return Ok(Some(Progress::Over));
+        }
+        if invites.iter().any(|it| !it.is_disowned)
+            || context.losses.may_lack_anything()
+            || !matrix.replicas.has_room_list()
+            || matrix.joins.has_unverified(room_id, user).await?
+            || matrix.joins.is_pending_for(room_id, user).await?
+        {
+            return Ok(Some(Progress::Owed));
+        }
+        if !is_in(matrix, room_id).await? {
+            return Ok(None);
+        }
+        Ok(match own_entry(matrix, room_id, user).await? {
+            Some(entry) if membership_of(&entry).as_deref() == Some("join") => Some(Progress::Over),
+            Some(entry) if ends.contains(&entry.id()) => None,
+            _ => Some(Progress::Owed),
+        })
+    }
+
+    fn key(&self) -> Vec<u8> {
+        serde_json::json!([self.room_id, self.user_id, self.owed_since_ts]).to_string().into()
+    }
+}
+
+fn is_final(failure: &ClientError) -> bool {
+    matches!(failure, ClientError::Refused(it) if matches!(it.status.as_u16(), 400 | 403) || it.errcode == "M_NOT_FOUND")
+}
+
+/// The one that makes room for another, if that is needed.
+fn surplus(owed: &[Decline]) -> Option<&Decline> {
+    let mut counts = HashMap::<_, usize>::new();
+    owed.iter().for_each(|it| *counts.entry(it.takers.first()).or_default() += 1);
+    let heaviest = owed.iter().max_by_key(|it| (counts[&it.takers.first()], -it.owed_since_ts));
+    heaviest.filter(|_| owed.len() >= MAX_DECLINES)
+}
+
+/// A user's membership in our own view of a room, which is old if we have left.
+async fn own_entry(matrix: &Matrix, room_id: &RoomId, user: &str) -> Result<Option<Pdu>, JobError> {
+    if let Some(member) = matrix.members.taking_part(room_id) {
+        return Ok(member.entry(MEMBER, user).await?);
+    }
+    let (Some(room), user) = (matrix.rooms.get(room_id), user.to_owned()) else { return Ok(None) };
+    let look = move |room: &mut LiveRoom| {
+        let state = room.present().state()?;
+        room.get(state, MEMBER, &user).map(|id| room.held(&id)).transpose()
+    };
+    room.run(Priority::Live, look).await
+}
+
+async fn stored(matrix: &Matrix) -> Result<Vec<Decline>, JobError> {
+    super::notices::rows(matrix, TABLE).await
+}
+
+async fn delete(matrix: &Matrix, decline: &Decline) -> Result<(), JobError> {
+    let key = decline.key();
+    matrix.rooms.context().records.run(move |it| it.delete(TABLE, &key)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_inviter_s_junk_pushes_out_only_its_own() {
+        let owed = Vec::from_iter((0..MAX_DECLINES as i64).map(|ts| Decline {
+            room_id: "!room:a".into(),
+            user_id: "@bo:b".into(),
+            ends: Vec::new(),
+            takers: vec![if ts < 3 { "honest" } else { "junk" }.into()],
+            content: "{}".into(),
+            owed_since_ts: ts,
+        }));
+        assert!(surplus(&owed[1..]).is_none());
+        assert_eq!(surplus(&owed).unwrap().owed_since_ts, 3);
+    }
+}
