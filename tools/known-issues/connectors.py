@@ -79,6 +79,7 @@ def invite_outlasts_the_kick_of_its_member():
     throughout(5, check)
 
 
+@must_hold
 def former_member_reads_a_readable_room_whole():
     """A member's last user scrolls back before and after it leaves. The room has become `world_readable`, but not in the control."""
     with set_up():
