@@ -37,6 +37,7 @@ pub(super) async fn start(matrix: Matrix, found: Vec<RoomHandle>) {
 /// Synapse sends only its own events, and none for ten minutes or more after a failure, unless it hears
 /// from us. We cannot tell that it has had one.
 pub(super) async fn resume_and_greet(matrix: Matrix) {
+    matrix.spawn(crate::handshake::declines::resume(matrix.clone()));
     let mut names = followers::resume(&matrix).await;
     let mut backoff = Backoff::gentle(&TIMERS.matrix.greeting_retry);
     loop {

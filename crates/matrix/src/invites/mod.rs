@@ -7,7 +7,6 @@
 //! | hidden | our view of its room has something after it, or else its sender disowns it | that changes, as a resolution can undo a kick |
 //! | forgotten | its user answers, its sender's server sends a removal that cites it, or its room is deleted | it is delivered again |
 
-pub(super) mod declines;
 pub(super) mod notices;
 pub(super) mod sending;
 pub(super) mod standing;
@@ -47,7 +46,7 @@ const MAX_FROM_ONE_ADDRESS: usize = 512;
 const CROWDED: usize = 4096;
 const MAX_FROM_ONE_WHEN_CROWDED: usize = 4;
 const MAX_PREVIEW_BYTES: usize = 8 << 10;
-const MAX_CONTENT_BYTES: usize = 4 << 10;
+pub(crate) const MAX_CONTENT_BYTES: usize = 4 << 10;
 
 /// An invite of one of this server's users that has not been answered.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -82,7 +81,7 @@ pub struct Invite {
     /// Whether its sender's server has said that it has ended, when it was last asked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
-    is_disowned: bool,
+    pub(crate) is_disowned: bool,
     /// Whether our own view of the room has it, and so gives its description. A member keeps the last one, for after its leave.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
@@ -234,7 +233,7 @@ impl Invites {
     }
 
     /// The open invites of a user to a room.
-    fn of(&self, room_id: &RoomId, user: &str) -> Vec<Invite> {
+    pub(crate) fn of(&self, room_id: &RoomId, user: &str) -> Vec<Invite> {
         let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
         let invites = invites.range(first..).map(|(_, invite)| invite);
         invites.take_while(|it| it.room_id == *room_id && it.user_id == user).cloned().collect()
@@ -338,7 +337,7 @@ fn is_well_formed(invite: &Pdu) -> bool {
 }
 
 /// How long ago a time of our own clock was.
-fn age_of(ts: i64) -> std::time::Duration {
+pub(crate) fn age_of(ts: i64) -> std::time::Duration {
     std::time::Duration::from_millis(now_ms().abs_diff(ts))
 }
 

@@ -67,9 +67,8 @@ pub(crate) async fn owe_as_member(
     if ends_invite(event, &cited) { owe(matrix, server, event).await } else { Ok(()) }
 }
 
-/// Goes on with the notices and the declines that a restart has interrupted.
+/// Goes on with the notices that a restart has interrupted.
 pub(crate) async fn resume(matrix: Matrix) {
-    super::declines::resume(matrix.clone()).await;
     for notice in stored(&matrix).await.unwrap_or_default() {
         matrix.spawn(send(matrix.clone(), notice, None));
     }
@@ -141,7 +140,7 @@ async fn stored(matrix: &Matrix) -> Result<Vec<Notice>, JobError> {
 }
 
 /// The readable rows of a table of the records.
-pub(super) async fn rows<T: DeserializeOwned + Send + 'static>(
+pub(crate) async fn rows<T: DeserializeOwned + Send + 'static>(
     matrix: &Matrix,
     table: &'static str,
 ) -> Result<Vec<T>, JobError> {

@@ -1,5 +1,7 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
+pub(crate) mod declines;
+
 use std::collections::{BTreeSet, VecDeque};
 
 use roomstate_event::json::{self, Raw};
@@ -15,11 +17,11 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
 use serde::Deserialize;
 
+use self::declines::close_and_owe;
 use super::Change;
 use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
 use super::backfill::{Backfill, add_holders};
-use super::invites::declines::close_and_owe;
 use super::invites::standing::inviters_ahead;
 use super::invites::{Stripped, stripped};
 
@@ -55,7 +57,7 @@ pub(crate) struct Receipt {
 }
 
 /// Some residents, and those that they refer to, which are tried in turn.
-pub(crate) struct Residents<'a> {
+struct Residents<'a> {
     own_name: &'a str,
     untried: VecDeque<ServerName>,
     pub failures: Vec<(ServerName, ClientError)>,
@@ -192,7 +194,7 @@ pub async fn takers_of_leave(
 }
 
 /// A server in the room knows its policy server, and must not have another take what that refuses.
-pub(crate) async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixError> {
+async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixError> {
     let room_id = event.room_id().into();
     Ok(match (matrix.members.taking_part(&room_id), matrix.rooms.get(&room_id)) {
         (Some(member), _) => member.approved(event).await?,
@@ -204,7 +206,7 @@ pub(crate) async fn approved(matrix: &Matrix, event: Pdu) -> Result<Pdu, MatrixE
 }
 
 /// Whether one of our users is joined to the room, which we hold or are a member of.
-pub(crate) async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
+async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
     if matrix.members.taking_part(room_id).is_some() {
         return Ok(true);
     }
@@ -283,7 +285,7 @@ impl Handshake<'_> {
     }
 
     /// The part of that which concerns the room's events.
-    pub async fn take_in(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
+    async fn take_in(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
         let Self { matrix, resident, room_id, change, .. } = *self;
         match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {
             (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,

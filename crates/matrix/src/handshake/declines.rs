@@ -11,8 +11,8 @@ use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
 
-use super::{age_of, close_invites};
-use crate::handshake::{Handshake, Residents, approved, is_in};
+use super::{Handshake, Residents, approved, is_in};
+use crate::invites::{MAX_CONTENT_BYTES, age_of, close_invites, notices};
 use crate::{Change, MEMBER, Matrix, membership_of};
 
 const TABLE: &str = "owed declines";
@@ -56,7 +56,7 @@ pub(crate) async fn close_and_owe(
         user_id: user.into(),
         ends,
         takers: failures.iter().map(|it| it.0.clone()).collect(),
-        content: if content.len() <= super::MAX_CONTENT_BYTES { content } else { "{}" }.into(),
+        content: if content.len() <= MAX_CONTENT_BYTES { content } else { "{}" }.into(),
         owed_since_ts: now_ms(),
     };
     if let Some(surplus) = surplus(&stored(matrix).await?) {
@@ -185,7 +185,7 @@ async fn own_entry(matrix: &Matrix, room_id: &RoomId, user: &str) -> Result<Opti
 }
 
 async fn stored(matrix: &Matrix) -> Result<Vec<Decline>, JobError> {
-    super::notices::rows(matrix, TABLE).await
+    notices::rows(matrix, TABLE).await
 }
 
 async fn delete(matrix: &Matrix, decline: &Decline) -> Result<(), JobError> {
