@@ -33,9 +33,13 @@ enum Holders {
 impl Syncing {
     /// The accepted events that none of a room's known residents has shown to have. One is enough, since residents
     /// pass events on. Replicas do not count. Once no resident is left, the former ones are owed those of our users and
-    /// of the servers that have left, up to their removal.
-    pub async fn undelivered(&self, room: &RoomHandle) -> Result<Vec<EventId>, JobError> {
-        let list = |room: &mut LiveRoom| {
+    /// of the servers that have left, up to their removal. The `followers` speak only Matrix, and have lists of their own.
+    pub async fn undelivered(
+        &self,
+        room: &RoomHandle,
+        followers: Vec<ServerName>,
+    ) -> Result<Vec<EventId>, JobError> {
+        let list = move |room: &mut LiveRoom| {
             let (names, state) = (room.known_residents()?.names.clone(), newest_state(room)?);
             let (names, former): (BTreeSet<_>, _) = names.into_iter().partition(|it| {
                 room.has_joined_member(state, it) || !room.present().has_had_user(it)
@@ -46,7 +50,7 @@ impl Syncing {
             let removals = Removals::from_iter(removals);
             Ok(match room.known_residents()?.is_known() {
                 true => (names, Holders::Residents, removals),
-                false => (other_joined_servers(room, state), Holders::Unmet, removals),
+                false => (other_joined_servers(room, state, &followers), Holders::Unmet, removals),
             })
         };
         let (names, holders, removals) = room.run_admitted(Priority::Live, list).await?;
@@ -92,12 +96,6 @@ impl Syncing {
                         removals.remove(name);
                     }
                 }
-                // That server speaks only Matrix, and has a list of its own of what it is owed.
-                Err(ClientError::Refused(it))
-                    if it.errcode == "M_UNRECOGNIZED" && matches!(kind, Holders::Unmet) =>
-                {
-                    return Ok(None);
-                }
                 Err(_) => {}
             }
             unshown = own_events_beyond(room, &names, &shown, &kind).await?;
@@ -109,13 +107,17 @@ impl Syncing {
     }
 }
 
-fn other_joined_servers(room: &mut LiveRoom, state: StateId) -> BTreeSet<ServerName> {
+fn other_joined_servers(
+    room: &mut LiveRoom,
+    state: StateId,
+    followers: &[ServerName],
+) -> BTreeSet<ServerName> {
     let context = room.context.clone();
     let (own, replicas) = (&context.settings.name, context.settings.replica_names());
     let joined = room.joined_servers(state);
     joined
         .iter()
-        .filter(|it| *it != own && !replicas.contains(it))
+        .filter(|it| *it != own && !replicas.contains(it) && !followers.contains(it))
         .take(MAX_LISTED)
         .cloned()
         .collect()

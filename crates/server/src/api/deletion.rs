@@ -7,7 +7,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
-use roomstate_matrix::owed_to_followers;
+use roomstate_matrix::{follower_names, owed_to_followers};
 use roomstate_node::rooms::close_for_deletion;
 use roomstate_node::{Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
@@ -88,7 +88,8 @@ async fn close_once_delivered(server: &Server, room: &RoomHandle) -> Result<Arc<
 async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), MatrixError> {
     let (began, timers) = (Instant::now(), Timers::DEFAULT.replicas);
     loop {
-        let to_residents = server.sync.undelivered(room).await?;
+        let followers = room.run_admitted(Priority::Live, follower_names).await?;
+        let to_residents = server.sync.undelivered(room, followers).await?;
         let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
         owed.extend(to_residents);
         if owed.is_empty() {
