@@ -1,13 +1,15 @@
-# `createRoom` got 200, and its invite was never made
+# `createRoom` gets 200, and its invite is never made
 
 **How it showed.** A direct chat was opened while the other server restarted. Only a field that no client reads said that the invite had failed.
 
 **Found by.** A model that tested the client API.
 
-**Cause.** Every failure of an invite was swallowed, because an error would have made the client create a second room.
+**Cause.** Every failure of an invite is swallowed, because an error would make the client create a second room.
 
-**Fix.** A failure that may pass fails the request, as on Synapse. An equal request goes on with the same room and the invites that it lacks, if its user is still joined.
+**Fix.** None yet. One attempt failed the request, and let an equal one go on with the same room. It was undone, since it was worse: every "start chat" has the same body,
+so a later one got a room that was in use, and the invited user read its history. A dead server also failed the request for good. Left to try: store the invite as owed.
 
-**Test.** The scenario `new-room-s-invite-is-made-or-refused`.
+**Test.** The scenario `new-room-s-invite-is-made-or-refused` is expected to fail. `new-room-is-not-an-old-one-with-its-history` and
+`room-can-be-made-although-an-invited-user-s-server-is-gone` guard against that attempt.
 
-**Cost.** One dead server fails the request each time, although the room and its other invites are made. After a restart, the retry makes a second room.
+**Cost.** None.

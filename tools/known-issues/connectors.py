@@ -56,6 +56,7 @@ def await_membership(person, room, other, membership):
     require(within(30, lambda: person.membership(room, other) == membership), f"{person} does not see the {membership} of {other}")
 
 
+@must_hold
 def invite_outlasts_the_kick_of_its_member():
     """On a member, Max invites Mia, who has been in the room before. Then Max is kicked. In the control Max leaves."""
     with set_up():
@@ -166,7 +167,6 @@ def invite_keeps_its_content():
     require(told == made, f"the invites are {made}, and Bob is told {told}")
 
 
-@must_hold
 def new_room_s_invite_is_made_or_refused():
     """Ada opens a direct chat while Bob's server restarts. In the control it is up."""
     with set_up():

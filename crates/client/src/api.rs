@@ -40,8 +40,7 @@ pub(crate) struct Api {
     /// The hashes of the registration tokens under which lost accounts may have been made.
     pub retired_tokens: Table<()>,
     pub aliases: Table<Alias>,
-    /// Held from finding an alias free until it is taken. It has the new rooms whose alias lacks its copies, by request,
-    /// and those that lack an invite, by request and user.
+    /// Held from finding an alias free until it is taken. It has the new rooms whose alias lacks its copies, by request.
     pub naming: tokio::sync::Mutex<HashMap<String, RoomId>>,
     /// The rooms that are being joined or created, each with its user.
     pub reserved: parking_lot::Mutex<Vec<(Option<RoomId>, String)>>,

@@ -9,7 +9,6 @@ use roomstate_event::{RoomId, RoomVersion, json};
 use roomstate_federation::MatrixError;
 use roomstate_node::{Draft, NewRoom, errors};
 use roomstate_protocol::keys::NOTARIES_FIELD;
-use roomstate_users::Membership;
 use ruma::RoomAliasId;
 use ruma::api::client::room::Visibility;
 use ruma::api::client::room::create_room::v3::{Request, RoomPreset};
@@ -78,75 +77,25 @@ pub(super) async fn create_room(
     };
     errors::detached(async move {
         let fingerprint = hash(&format!("{user} {}", String::from_utf8_lossy(&body)));
-        let keys = request.invite.iter().map(|it| (format!("{fingerprint} {it}"), it.as_str()));
-        let mut keys = Vec::from_iter(keys);
         let join = drafts[0].clone();
-        let room_id = match room_that_lacks_invites(&api, &user, &mut keys).await? {
-            Some(room_id) => room_id,
-            None => create_once(&api, fingerprint, (new, drafts), alias.as_deref()).await?,
-        };
+        let room_id = create_once(&api, fingerprint, (new, drafts), alias.as_deref()).await?;
         crate::names::follow_join(&api, &room_id, &join).await?;
-        let mut content = json!({"membership": "invite"});
-        request.is_direct.then(|| content["is_direct"] = true.into());
-        let invite =
-            |(key, invited)| (key, member_draft(&api, [&user, invited], content.clone(), None));
-        let failed = invite_all(&api, &room_id, keys.into_iter().map(invite).collect()).await?;
+        let mut failed = Map::new();
+        for invited in &request.invite {
+            let mut content = json!({"membership": "invite"});
+            request.is_direct.then(|| content["is_direct"] = true.into());
+            let draft = member_draft(&api, [&user, invited.as_str()], content, None);
+            // An error would make the client create the room again.
+            if let Err(error) = api.host.send(room_id.clone(), draft, None).await {
+                failed.insert(invited.to_string(), error.message.into());
+            }
+        }
         api.users.settle(&room_id).await?;
         let mut answer = json!({"room_id": room_id});
         (!failed.is_empty()).then(|| answer["org.roomstate.failed_invites"] = failed.into());
         reply_json(answer)
     })
     .await
-}
-
-/// The room that an equal request has left without some of its invites, if its user is still there.
-/// Only the `keys` of those invites are then kept.
-async fn room_that_lacks_invites(
-    api: &Api,
-    user: &str,
-    keys: &mut Vec<(String, &str)>,
-) -> Result<Option<RoomId>, MatrixError> {
-    let unfinished = api.naming.lock().await;
-    let Some(room_id) = keys.iter().find_map(|it| unfinished.get(&it.0).cloned()) else {
-        return Ok(None);
-    };
-    let lacking =
-        keys.iter().filter(|it| unfinished.get(&it.0) == Some(&room_id)).cloned().collect();
-    drop(unfinished);
-    let place = api.users.room_of(user, &room_id).await?;
-    if place.is_none_or(|it| it.membership() != Membership::Join) {
-        return Ok(None);
-    }
-    *keys = lacking;
-    Ok(Some(room_id))
-}
-
-/// Makes a new room's invites, and returns the reasons of those that are refused for good. Any other failure
-/// fails the request, and is left for its retry.
-async fn invite_all(
-    api: &Api,
-    room_id: &RoomId,
-    invites: Vec<(String, Draft)>,
-) -> Result<Map<String, Value>, MatrixError> {
-    let (mut refused, mut passing) = (Map::new(), None);
-    for (key, draft) in invites {
-        let invited = draft.state_key.clone().unwrap_or_default();
-        match api.host.send(room_id.clone(), draft, None).await {
-            Err(mut error) if error.retry_after().is_some() || error.status.is_server_error() => {
-                error.message = format!(
-                    "the room is made, but {invited} is not yet invited, so repeat the request: {}",
-                    error.message
-                );
-                passing = Some(error.with("room_id", room_id.as_str()));
-                api.naming.lock().await.insert(key, room_id.clone());
-                continue;
-            }
-            Err(error) => _ = refused.insert(invited, error.message.into()),
-            Ok(_) => {}
-        }
-        api.naming.lock().await.remove(&key);
-    }
-    passing.map_or(Ok(refused), Err)
 }
 
 /// Creates the room and its alias. The retry of a request that was refused halfway goes on from there.
