@@ -9,7 +9,8 @@
 **Fix.** Where no resident is known, our own events are owed to the servers that have a joined user. Where one is known, every event counts that none of them has shown.
 Counting every event in the first case too would refuse the deletion of each imported room.
 The first version knew a Matrix server by `M_UNRECOGNIZED`. Synapse answers with a page of HTML, so every deletion beside it was refused
-(`delivered-room-is-deleted-beside-a-synapse`). Followers are now left to their own lists.
+(`delivered-room-is-deleted-beside-a-synapse`). Followers are now left to their own lists. It also refused a replica that had no user in the room, so only a server
+with a joined user guards members' events, and none guards a replica's.
 
 **Test.** The scenarios `deletion-after-a-move-destroys-no-undelivered-event`, `deletion-after-a-lost-machine-destroys-no-undelivered-event` and `deletions-destroy-no-undelivered-event-of-a-member`.
 

@@ -62,6 +62,9 @@ def join_both(fault):
     def compare():
         for version, room in zip(VERSIONS, rooms, strict=True):
             theirs, own = (seen_by(it.admin, room) for it in (stock, ours))
+            # A stock Synapse drops the join of a server that is down when its key is needed. The module must have the true one.
+            at_origin = seen_by(owner, room)
+            theirs = {(MEMBER, it.user): at_origin[MEMBER, it.user] for it in witnesses} | theirs
             differences = {key: (theirs.get(key), own.get(key)) for key in theirs | own if theirs.get(key) != own.get(key)}
             require(not differences, f"in version {version}, without and with the module: {differences}")
             require(own[MEMBER, troll.id][1]["membership"] == "ban" and "secret" not in str(own), f"both show {own}")

@@ -165,7 +165,13 @@ async fn own_events_beyond(
         };
         shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
         // A member, or a server that has left, may have deleted the room because we have its events.
-        let is_in_our_care = |it: &str| !is_unmet && (ends.is_none() || !joined.contains(it));
+        // A replica guards its own, and residents need show nothing to one that has no user.
+        let (own, replicas) = (&room.context.settings.name, room.context.settings.replica_names());
+        let guards_members = ends.is_none() && joined.contains(own.as_str());
+        let is_in_our_care = |it: &str| {
+            let is_replica = replicas.iter().any(|name| name.as_str() == it);
+            !is_unmet && (guards_members && !is_replica || !joined.contains(it))
+        };
         let mut owed =
             made_by(&shown, &|it| room.context.settings.name == *it || is_in_our_care(it));
         let later = ends.iter().flat_map(|ends| beyond(room, room.end(), ends));
