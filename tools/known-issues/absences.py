@@ -8,7 +8,6 @@ from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
 
 
-@stated_limit
 def vanished_ban_pins_no_restarted_member():
     """A member trusts one of three witnesses. Cut off with W2 and its feeder, it moves to a ban that only those have, and both vanish.
     After a restart it must follow the other two witnesses again. In the control it moves to a join."""

@@ -89,9 +89,6 @@ fn response_for(outcome: &NotJoined, message: String) -> MatrixError {
     } else if let Some(refusal) = &outcome.refusal {
         error.status = StatusCode::from_u16(refusal.status).unwrap_or(error.status);
         error.errcode = refusal.errcode.clone().into();
-    } else {
-        error =
-            error.with_soonest_retry(outcome.contacts.iter().filter_map(|it| it.1.retry_after()));
     }
     let events = Vec::from_iter(outcome.maybe_saved.iter().map(|join| join.id().to_string()));
     if events.is_empty() { error } else { error.with("maybe_saved", events) }
