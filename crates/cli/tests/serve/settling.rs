@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
+use roomstate_certificate::chunk::Range;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
 use serde_json::{Value, json};
@@ -11,7 +12,7 @@ use serde_json::{Value, json};
 use crate::harness::{Node, eventually};
 use crate::rogue::{Asked, Cast, Rogue, room_of};
 
-/// Enough for five chunks of state, and several of events.
+/// Enough for several chunks of state and of events.
 const MEMBERS: usize = 9000;
 
 pub fn not_now() -> Response {
@@ -97,11 +98,13 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
         });
     }
     let_it_go_on(&cast, &node);
-    // Progress is shown just before it is stored, so only the report after it proves that.
-    let shown = |node: &Node| status(node)["entries_fetched"].as_u64().unwrap();
-    eventually(|| shown(&node) > MEMBERS as u64 * 2 / 5);
-    let then = status(&node)["elapsed_ms"].clone();
-    eventually(|| status(&node)["elapsed_ms"] != then);
+    let (early, own): (Range, _) = ("10".parse().unwrap(), node.user("new"));
+    let memberships = cast.room.events.iter().filter(|it| it.event_type() == "m.room.member");
+    let mut users: HashSet<_> = memberships.filter_map(|it| it.state_key()).collect();
+    users.insert(&own);
+    users.retain(|user| early.contains(Range::entry("m.room.member", user).path()));
+    // An entry is counted once it is in the file.
+    eventually(|| status(&node)["entries_fetched"] == users.len());
     assert_eq!(status(&node)["stage"], "verified");
     assert!(sources(&cast, "chunk") > 1);
     node.kill();
@@ -128,7 +131,8 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
     let chunks = asked_of_all(&cast, "chunk");
     let is_read = |rogue: &&Rogue| rogue.script.asked("packed").iter().any(is_bulk);
     assert!(cast.rogues.iter().filter(is_read).count() > 1);
-    assert!(!chunks.is_empty() && !chunks.iter().any(is_early));
+    let ranges = Vec::from_iter(chunks.iter().map(|it| &it.query));
+    assert!(!chunks.is_empty() && !chunks.iter().any(is_early), "{ranges:?}");
     eventually(|| node.get(&cast.path("state")).json["member"]["stale"] == false);
     node.kill();
 
