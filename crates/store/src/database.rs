@@ -718,7 +718,13 @@ impl Log for Database {
 
 fn connection_to(path: &Path) -> io::Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags).map_err(to_io)?;
+    let connection = Connection::open_with_flags(path, flags).map_err(|error| {
+        // This makes no file, so here that code is no sign of a full disk.
+        match error.sqlite_error_code() {
+            Some(ErrorCode::CannotOpen) => io::Error::other(error.to_string()),
+            _ => to_io(error),
+        }
+    })?;
     connection.busy_timeout(std::time::Duration::ZERO).map_err(to_io)?;
     Ok(connection)
 }

@@ -42,9 +42,10 @@ impl StoreError {
 /// Whether the disk is full or has failed a write. That is no fault of the settings or the folder.
 pub fn is_disk_failure(error: &io::Error) -> bool {
     use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    use rusqlite::ErrorCode::{CannotOpen, SystemIoFailure};
     let of_sqlite = error.get_ref().and_then(|it| it.downcast_ref::<rusqlite::Error>());
     matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
         || crate::files::is_bad_sector(error)
-        || of_sqlite.and_then(|it| it.sqlite_error_code())
-            == Some(rusqlite::ErrorCode::SystemIoFailure)
+        // The second is what SQLite says if there is no room to make its write-ahead log.
+        || matches!(of_sqlite.and_then(|it| it.sqlite_error_code()), Some(SystemIoFailure | CannotOpen))
 }
