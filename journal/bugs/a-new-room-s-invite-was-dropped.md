@@ -1,15 +1,18 @@
-# `createRoom` gets 200, and its invite is never made
+# `createRoom` got 200, and its invite was never made
 
 **How it showed.** A direct chat was opened while the other server restarted. Only a field that no client reads said that the invite had failed.
 
 **Found by.** A model that tested the client API.
 
-**Cause.** Every failure of an invite is swallowed, because an error would make the client create a second room.
+**Cause.** Every failure of an invite was swallowed, because an error would make the client create a second room.
 
-**Fix.** None yet. One attempt failed the request, and let an equal one go on with the same room. It was undone, since it was worse: every "start chat" has the same body,
-so a later one got a room that was in use, and the invited user read its history. A dead server also failed the request for good. Left to try: store the invite as owed.
+**Fix.** The invites are stored in a copied table before the first is tried, and are owed until each is made or refused, or a week has passed. Storing only the failed ones would leave nothing to answer if the replicas had gone meanwhile.
+A late invite is made only if its user has no membership in the room, so it undoes no kick or unban, and a row that comes back from a replica does no harm. A kick by its sender takes it back.
 
-**Test.** The scenario `new-room-s-invite-is-made-or-refused` is expected to fail. `new-room-is-not-an-old-one-with-its-history` and
-`room-can-be-made-although-an-invited-user-s-server-is-gone` guard against that attempt.
+An earlier attempt failed the request, and let an equal one go on with the same room. It was undone, since it was worse: every "start chat" has the same body,
+so a later one got a room that was in use, and the invited user read its history. A dead server also failed the request for good. Now only a want of copies fails it, and its retry takes the room only while that is unused.
 
-**Cost.** None.
+**Test.** The scenarios `new-room-s-invite-is-made-or-refused`, `new-room-s-invite-outlasts-a-lost-disk` and `late-invite-undoes-no-kick-and-no-ban`. `new-room-is-not-an-old-one-with-its-history` and
+`room-can-be-made-although-an-invited-user-s-server-is-gone` guard against the earlier attempt.
+
+**Cost.** A `createRoom` with invites takes one more round to the replicas. A dead server is asked every five minutes for a week, for up to 1,024 invites of one user. The room's users do not see an owed invite, and its user reads the history that any invited user may.

@@ -14,11 +14,11 @@ A provisional judgement in the log, as skipped redactions had, would not do: onl
 
 **Test.** The scenario `waiting-redaction-hides-its-target`.
 
-**Cost.** A client that reads the target while a redaction hides it keeps that copy, even if the redaction then fails. Clients and members that have the words already keep them until the redaction resolves.
+**Cost.** Clients and members that have the words already keep them until the redaction resolves.
 
 ## What a tester of this fix found
 
 - A kicked moderator whom a reset had brought back hid anybody's message, by citing a parent that does not exist. A user with such a removal now hides nothing.
-- A timeline's reader was not told when a rejected redaction gave the content back. The local timeline now says `limited`. A Matrix client still keeps the copy that it got.
+- A timeline's reader was not told when a rejected redaction gave the content back. The local timeline now says `limited`. Matrix clients and exports have [their own entry](a-client-kept-a-blank-message.md).
 
 The tests are in `tools/known-issues/unjudged_redactions.py`.

@@ -23,7 +23,14 @@ A member tells any server whether that server's own users are invited. With 4,09
 A tester of this fix has shown that a member could judge none of a room's invites if they were for more than 16 users, since a resident proves only so many entries at once. It now asks for 16 at a time.
 So one question can cost a member 16 requests in a row, and a distant resident may take longer than the 2 seconds. The test is `inviting::a_member_tells_of_the_end_of_one_of_more_invites_than_it_can_fetch_at_once`.
 
+## A silent inviter
+
+This file first said that there is nobody else to believe. A model that reviewed the claim pointed to the operator's witnesses. They are now asked if the inviter does not answer or cannot tell, and `threshold` of them decide.
+The old answer was `true` also for an invite that the room lacks, which from a witness that is behind would hide one that stands. So the question has a second form, which tells the two apart, and an earlier version's answer does not count.
+
+The scenario is `witnesses-tell-of-a-silent-inviter-s-ended-invite`. The list waits up to 2 seconds more, and the witnesses learn the room and the user of such an invite.
+
 ## What cannot be known
 
-An ended invite is listed while its server does not answer, or has left or lost the room, unless our own view shows the end. A server outside the room has nobody else to believe, since it cannot check a third server's power.
+Without witnesses that hold the room, an ended invite is listed while its server does not answer, or has left or lost the room, unless our own view shows the end. A server outside the room then has nobody else to believe, since it cannot check a third server's power.
 It has then received the same bytes whether or not the invite has ended, and hiding it would lose one that stands. `confirmed_ts` says when it was last known to stand, and its user can decline it.

@@ -167,6 +167,7 @@ def invite_keeps_its_content():
     require(told == made, f"the invites are {made}, and Bob is told {told}")
 
 
+@must_hold
 def new_room_s_invite_is_made_or_refused():
     """Ada opens a direct chat while Bob's server restarts. In the control it is up."""
     with set_up():

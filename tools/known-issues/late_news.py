@@ -155,6 +155,7 @@ def withdrawn_invite_is_synced_after_a_knock():
     require(within(10, lambda: bob.sync() and bob.places[room] != "invite"), "his client still takes him for invited")
 
 
+@must_hold
 def owed_decline_outlasts_a_lost_disk():
     """Bob declines while the inviter is down. Then his server loses its disk, and refills from its replica.
     In the control it only restarts."""
@@ -171,7 +172,28 @@ def owed_decline_outlasts_a_lost_disk():
     require(within(40, lambda: ada.membership(room, bob) == "leave"), "the decline is never made")
 
 
+@must_hold
+def decline_is_not_confirmed_from_one_disk():
+    """Bob declines while the inviter and his server's replica are down. Then his server loses its disk. He repeats his request
+    unless it got 200. In the control the replica is up."""
+    with set_up():
+        server, replica = replicas(2)
+        ada, bob = Person(homeserver("A").start(), "ada"), Person(server, "bob")
+        room = ada.create(preset="private_chat", invite=[bob.id])
+        require(within(30, lambda: room in bob.sync()["invite"]), "the invite does not come")
+        ada.server.kill()
+        CONTROL or replica.kill()
+        reply = bob.ask_in(room, "POST", "leave", {})
+        server.wipe()
+        start_all([server, ada.server] + [replica] * (not CONTROL))
+    if reply.status != 200:
+        require(within(30, lambda: room in bob.ok("GET", "sync")["rooms"]["invite"]), f"the decline got {reply}, and the invite is gone")
+        bob.leave(room)
+    require(within(40, lambda: ada.membership(room, bob) == "leave"), f"the decline got {reply}, and is never made")
+
+
 run(light=[
+    decline_is_not_confirmed_from_one_disk,
     withdrawn_invite_is_synced_after_a_knock,
     owed_decline_outlasts_a_lost_disk,
     refilled_member_denies_no_user_after_accept_loss,

@@ -1,8 +1,11 @@
 """Redactions that cannot be judged yet, on residents and on members."""
+import contextlib
 import time
+from urllib.request import urlopen
 
 from lib.clients import Person, become_member, homeserver
 from lib.federation import (
+    HONEST,
     escape,
     in_room,
     require_alike,
@@ -71,15 +74,17 @@ class Hiding:
         room.settle()
 
     @set_up()
-    def begin(self):
+    def begin(self, meanwhile=lambda: None):
         room, hostile = self.room, self.hostile
         self.target = room.admin.say(room.id, WORDS)
         require_alike(room.residents, room.id, self.target)
+        meanwhile()
         self.leave = hostile.event(room.id, "m.room.member", {"membership": "leave"}, [self.target], self.auth, state_key=hostile.user)
         self.redaction = hostile.event(room.id, "m.room.redaction", {"redacts": self.target}, [event_id(self.leave)], self.auth)
         for resident in room.residents:
             hostile.push(resident, [self.leave] * CONTROL + [self.redaction])
-        time.sleep(1)
+        is_hidden = lambda: all(content_of(it, room.id, self.target) == {} for it in room.residents)
+        require(CONTROL or within(30, is_hidden), "the message is not hidden")
 
     @set_up()
     def end(self):
@@ -101,6 +106,67 @@ def reader_gets_what_a_rejected_redaction_had_hidden():
     it.end()
     has_it = lambda: reader.read() and (WORDS in str(reader.items) or reader.was_limited)
     require(within(15, has_it), "the message came without content, and does not come again")
+
+
+def client_of(room):
+    """A user of a further resident."""
+    server = homeserver("C", links=room.links).start()
+    server.settle_in(room.id, room.others)
+    (ada := Person(server, "ada")).join(room.id)
+    room.residents = [*room.residents, server]
+    return ada
+
+
+def ends_with_words(ada, room, target):
+    """Whether a client's last copy of an event is whole. It must not get one twice without `limited`."""
+    had = [it["event_id"] for it in ada.timelines.get(room, [])].count(target)
+    timeline = ada.sync(500)["join"].get(room, {}).get("timeline", {})
+    copies = [it for it in ada.timelines.get(room, []) if it["event_id"] == target]
+    require(not had or len(copies) == had or timeline["limited"], "the message comes a second time, without `limited`")
+    return copies and WORDS in str(copies[-1])
+
+
+@must_hold
+def client_gets_what_a_rejected_redaction_had_hidden():
+    """A Matrix client syncs, for the first time, while a message is hidden. Another has had it before. Both must end with its
+    words, across a restart. In the control the redaction is rejected at once."""
+    room = Room()
+    with set_up():
+        ada = client_of(room)
+        early = Person(ada.server, "ada", register=False)
+        early.token = ada.token
+    it = Hiding(room)
+    it.begin(lambda: require(within(30, lambda: ends_with_words(early, room.id, it.target)), "the message does not come"))
+    with set_up():
+        ada.filter = {"room": {"timeline": {"limit": 50}}}
+        require(within(30, lambda: ada.sync(500) and room.id in ada.timelines), "the room does not come")
+        require(CONTROL or WORDS not in str(ada.timelines), "the message is not hidden")
+    it.end()
+    ada.server.kill()
+    ada.server.start()
+    for client in ada, early:
+        require(within(40, lambda client=client: ends_with_words(client, room.id, it.target)), "the client keeps the message without its content")
+
+
+def export(room, query):
+    def ask():
+        with contextlib.suppress(OSError), urlopen(f"http://{HONEST}:{room.admin.api_port}{in_room(room.id, 'export' + query)}", timeout=30) as answer:
+            return answer.read().decode(), answer.headers
+    require(exported := within(30, ask), "the room is not exported")
+    return exported
+
+
+@must_hold
+def next_export_has_what_a_rejected_redaction_had_hidden():
+    """The operator exports while a message is hidden, and carries on from there once it is shown again. The control is as above."""
+    room = Room()
+    it = Hiding(room)
+    it.begin()
+    with set_up():
+        first, headers = export(room, "")
+    require(WORDS in first or headers["Roomstate-Waiting"] != "0", "the export lacks content, and passes for whole")
+    it.end()
+    require(WORDS in first + export(room, f"?after={headers['Roomstate-Next']}")[0], "neither export has the message's content")
 
 
 class Unjudged:
@@ -155,4 +221,5 @@ def member_that_has_left_obeys_a_redaction_that_was_unjudged():
 
 
 run([kicked_moderator_s_waiting_redaction_hides_nothing, reader_gets_what_a_rejected_redaction_had_hidden,
+     client_gets_what_a_rejected_redaction_had_hidden, next_export_has_what_a_rejected_redaction_had_hidden,
      client_gets_a_redaction_that_was_unjudged_at_the_step_to_resident, member_that_has_left_obeys_a_redaction_that_was_unjudged], seconds=180)

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounts::{Accounts, Registrations};
 use crate::host::Host;
 use crate::limits::Limits;
+use crate::owed_invites::OwedInvites;
 use crate::table::Table;
 use crate::transactions::Transactions;
 
@@ -40,7 +41,8 @@ pub(crate) struct Api {
     /// The hashes of the registration tokens under which lost accounts may have been made.
     pub retired_tokens: Table<()>,
     pub aliases: Table<Alias>,
-    /// Held from finding an alias free until it is taken. It has the new rooms whose alias lacks its copies, by request.
+    pub owed_invites: OwedInvites,
+    /// Held from finding an alias free until it is taken. It has the new rooms whose alias or invites lack their copies, by request.
     pub naming: tokio::sync::Mutex<HashMap<String, RoomId>>,
     /// The rooms that are being joined or created, each with its user.
     pub reserved: parking_lot::Mutex<Vec<(Option<RoomId>, String)>>,
@@ -67,6 +69,7 @@ impl Api {
             accounts: Accounts::new(Table::load(copied::ACCOUNTS, &context, &replicas)?),
             aliases: Table::load(copied::ALIASES, &context, &replicas)?,
             retired_tokens: Table::load(copied::RETIRED_TOKENS, &context, &replicas)?,
+            owed_invites: OwedInvites::new(Table::load(copied::OWED_INVITES, &context, &replicas)?),
             registrations: Registrations::default(),
             naming: tokio::sync::Mutex::default(),
             reserved: Default::default(),

@@ -17,6 +17,9 @@ pub trait Host: Send + Sync + 'static {
     fn create_room(&self, new: NewRoom, drafts: Vec<Draft>, fingerprint: String)
     -> Outcome<RoomId>;
 
+    /// Whether a room is held, and has only so many events after its create event.
+    fn has_only(&self, room_id: &RoomId, events: usize) -> bool;
+
     /// Sends an event, and returns once it is acknowledged.
     fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId>;
 

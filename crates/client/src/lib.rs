@@ -9,9 +9,11 @@ mod api;
 mod drafts;
 mod events;
 mod host;
+mod inviting;
 mod limits;
 mod lost_names;
 mod names;
+mod owed_invites;
 mod places;
 mod registration_tokens;
 mod routes;
@@ -46,6 +48,7 @@ impl ClientApi {
     pub fn load(parts: Parts) -> Result<Self, JobError> {
         let api = Arc::new(Api::load(parts)?);
         api.context.stop.spawn(names::keep_sending(api.clone()));
+        inviting::resume(&api);
         if api.context.settings.client.listen.is_some() {
             let users = api.users.clone();
             api.context.stop.spawn(async move { drop(users.follow().await) });
@@ -104,12 +107,13 @@ impl ClientApi {
         }
     }
 
-    /// Takes up an account or an alias that a replica has handed back.
+    /// Takes up a row that a replica has handed back.
     pub fn restore(&self, row: &Row) {
         self.0.accounts.table.restore(row);
         self.0.may_owe_names.notify_one();
         self.0.aliases.restore(row);
         self.0.retired_tokens.restore(row);
+        inviting::restore(&self.0, row);
     }
 
     /// Prepares to go on with accounts that may be old, or too few. An old copy has the access tokens that were

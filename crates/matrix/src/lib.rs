@@ -188,6 +188,11 @@ impl Matrix {
         self.invites.restore(row);
     }
 
+    /// Takes up an owed decline that a replica has handed back.
+    pub fn restore_decline(&self, row: &roomstate_node::copied::Row) {
+        handshake::declines::restore(self, row);
+    }
+
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         self.invites.inviters(room_id, user)

@@ -227,7 +227,7 @@ impl replicas::Host for SyncHost {
 async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
     let borrows_keys = server.rooms.context().settings.federation.borrow_keys;
     match &*row.table {
-        copied::ACCOUNTS | copied::ALIASES | copied::RETIRED_TOKENS => {
+        copied::ACCOUNTS | copied::ALIASES | copied::OWED_INVITES | copied::RETIRED_TOKENS => {
             server.client_api.get().iter().for_each(|it| it.restore(&row))
         }
         copied::APPOINTMENTS => server.keys().restore_appointment(&row.key),
@@ -238,6 +238,7 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
         copied::PLANS => server.author().note_plan(),
         copied::INVITES => server.matrix.restore_invite(&row),
+        copied::OWED_DECLINES => server.matrix.restore_decline(&row),
         _ => {}
     }
     Ok(())

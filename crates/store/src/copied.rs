@@ -34,6 +34,10 @@ pub const FRAUD_PROOFS: &str = "fraud";
 pub const INVITES: &str = "invites";
 /// The join by which this server got each room, by room ID.
 pub const JOINS: &str = "joins";
+/// The declines that no server has taken yet.
+pub const OWED_DECLINES: &str = "owed declines";
+/// The invites that clients have asked for with a new room, and that are not made yet, by room ID.
+pub const OWED_INVITES: &str = "owed invites";
 /// The public half of each signing key that this server has run with, as JSON, without a value.
 pub const OWN_KEYS: &str = "own keys";
 /// The users for whom this server has signed a membership of their own, as keys without values.
@@ -45,7 +49,7 @@ pub const RETIRED_TOKENS: &str = "retired tokens";
 /// Each time that a room came to be wanted: its ID and a random mark, as a key without a value.
 pub const ROOM_MARKS: &str = "room marks";
 /// All those tables.
-pub const TABLES: [&str; 16] = [
+pub const TABLES: [&str; 18] = [
     ACCOUNTS,
     ALIASES,
     APPOINTMENTS,
@@ -57,6 +61,8 @@ pub const TABLES: [&str; 16] = [
     FRAUD_PROOFS,
     INVITES,
     JOINS,
+    OWED_DECLINES,
+    OWED_INVITES,
     OWN_KEYS,
     OWN_USERS,
     PLANS,

@@ -23,7 +23,10 @@ pub(crate) struct Extent {
     pub print: u32,
     /// How many of the log's events had got their content late.
     pub made_whole: usize,
-    /// The positions of the newest events that are left out for now: messages without their content, and
+    /// How often an event's content had been shown again, after a waiting redaction had hidden it.
+    #[serde(default)]
+    pub shown_again: usize,
+    /// The positions of the newest events that are left out for now: messages whose content is missing or hidden, and
     /// redactions that are not obeyed. One that a later extent no longer lists is news.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<usize>,

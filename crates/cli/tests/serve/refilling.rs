@@ -463,6 +463,8 @@ fn make_row(node: &Node, table: &str, host: &Node) -> bool {
         | copied::CONVICTIONS
         | copied::FRAUD_PROOFS
         | copied::DELETED_ROOMS
+        | copied::OWED_DECLINES
+        | copied::OWED_INVITES
         | copied::PLANS => return false,
         unknown => panic!("say here how a row of the copied table {unknown:?} is made"),
     }

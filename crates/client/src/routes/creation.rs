@@ -19,10 +19,11 @@ use super::aliases;
 use super::sending::checked_draft;
 use crate::accounts::{Session, hash};
 use crate::api::{Alias, Api};
-use crate::drafts::{member_draft, own_join};
+use crate::drafts::own_join;
 use crate::events::MEMBER;
-use crate::places;
+use crate::owed_invites::Wish;
 use crate::wire::{Answer, Call, reply_json};
+use crate::{inviting, places};
 
 pub(super) const DEFAULT_VERSION: RoomVersion = RoomVersion::V12;
 const MAX_INITIAL_EVENTS: usize = 100;
@@ -78,18 +79,11 @@ pub(super) async fn create_room(
     errors::detached(async move {
         let fingerprint = hash(&format!("{user} {}", String::from_utf8_lossy(&body)));
         let join = drafts[0].clone();
-        let room_id = create_once(&api, fingerprint, (new, drafts), alias.as_deref()).await?;
+        let wish = Wish::new(&user, &request.invite, request.is_direct);
+        let room_id = create_once(&api, fingerprint, (new, drafts), alias.as_deref(), wish).await?;
+        // An error would make the client create the room again.
+        let failed = inviting::send(&api, &room_id).await;
         crate::names::follow_join(&api, &room_id, &join).await?;
-        let mut failed = Map::new();
-        for invited in &request.invite {
-            let mut content = json!({"membership": "invite"});
-            request.is_direct.then(|| content["is_direct"] = true.into());
-            let draft = member_draft(&api, [&user, invited.as_str()], content, None);
-            // An error would make the client create the room again.
-            if let Err(error) = api.host.send(room_id.clone(), draft, None).await {
-                failed.insert(invited.to_string(), error.message.into());
-            }
-        }
         api.users.settle(&room_id).await?;
         let mut answer = json!({"room_id": room_id});
         (!failed.is_empty()).then(|| answer["org.roomstate.failed_invites"] = failed.into());
@@ -98,34 +92,43 @@ pub(super) async fn create_room(
     .await
 }
 
-/// Creates the room and its alias. The retry of a request that was refused halfway goes on from there.
+/// Creates the room and its alias, and owes its invites. The retry of a request that was refused halfway goes on
+/// from there.
 async fn create_once(
     api: &Arc<Api>,
     fingerprint: String,
     (new, drafts): (NewRoom, Vec<Draft>),
     alias: Option<&RoomAliasId>,
+    wish: Wish,
 ) -> Result<RoomId, MatrixError> {
     let (mut unfinished, creator) = (api.naming.lock().await, new.creator.clone());
-    let left = alias.zip(unfinished.get(&fingerprint).cloned());
-    let left = left
-        .filter(|(alias, id)| api.aliases.get(alias.as_str()).is_some_and(|it| it.room_id == *id));
-    let room_id = if let Some((alias, room_id)) = left {
-        api.aliases.acknowledge(alias.as_str()).await?;
+    // Every request for a chat with one user is the same, and must not lead to a room that is in use.
+    let left = unfinished.remove(&fingerprint).filter(|id| match alias {
+        Some(alias) => api.aliases.get(alias.as_str()).is_some_and(|it| it.room_id == *id),
+        None => api.host.has_only(id, drafts.len()),
+    });
+    let room_id = if let Some(room_id) = left {
+        unfinished.insert(fingerprint.clone(), room_id.clone());
+        if let Some(alias) = alias {
+            api.aliases.acknowledge(alias.as_str()).await?;
+        }
         room_id
     } else {
         let _place = places::reserve(api, &creator, None).await?;
+        api.owed_invites.require_room_for(&wish)?;
         let taken =
             MatrixError::new(StatusCode::BAD_REQUEST, "M_ROOM_IN_USE", "that alias is taken");
         if let Some(alias) = alias {
             aliases::require_free(api, alias, &creator, taken).await?;
         }
         let room_id = api.host.create_room(new, drafts, fingerprint.clone()).await?;
+        unfinished.insert(fingerprint.clone(), room_id.clone());
         if let Some(alias) = alias {
-            unfinished.insert(fingerprint.clone(), room_id.clone());
             aliases::add(api, alias, Alias { room_id: room_id.clone(), creator }).await?;
         }
         room_id
     };
+    api.owed_invites.owe(&room_id, wish).await?;
     unfinished.remove(&fingerprint);
     Ok(room_id)
 }

@@ -20,8 +20,8 @@ use super::sending::send_state;
 use crate::accounts::Session;
 use crate::api::Api;
 use crate::drafts::{member_draft, own_join};
-use crate::places;
 use crate::wire::{Answer, Call, done, reply_json};
+use crate::{inviting, places};
 
 /// A join can cost this server a room's whole history, so it counts as this many sends.
 const SENDS_FOR_A_REMOTE_JOIN: usize = 20;
@@ -139,7 +139,13 @@ pub(super) async fn invite(
 pub(super) async fn kick(call: Call, session: Session, request: kick_user::v3::Request) -> Answer {
     let change =
         Change { room_id: request.room_id, target: request.user_id, reason: request.reason };
-    change.make(&call.api, &session.user, "leave", Condition::Kick).await
+    let (room_id, target) = (change.room_id.as_str().into(), change.target.as_str());
+    let was_owed = inviting::take_back(&call.api, &room_id, [&session.user, target]).await?;
+    match change.make(&call.api, &session.user, "leave", Condition::Kick).await {
+        // The room has no membership to end.
+        Err(refusal) if was_owed && refusal.message.ends_with("is not in the room") => done(),
+        answer => answer,
+    }
 }
 
 pub(super) async fn ban(call: Call, session: Session, request: ban_user::v3::Request) -> Answer {

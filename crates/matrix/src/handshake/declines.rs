@@ -1,5 +1,5 @@
 //! Declines that no server could take. The invite is closed here at once, so that its server cannot keep the
-//! user invited, and the leave is stored until a server has taken it or all have refused.
+//! user invited, and the leave is stored, here and on the replicas, until a server has taken it or all have refused.
 //!
 //! Such a leave comes late. It may replace only the memberships that its user has turned down.
 
@@ -7,15 +7,15 @@ use std::collections::HashMap;
 
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
+use roomstate_node::copied::{self, OWED_DECLINES as TABLE};
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
 
 use super::{Handshake, Residents, approved, is_in};
-use crate::invites::{MAX_CONTENT_BYTES, age_of, close_invites, notices};
+use crate::invites::{MAX_CONTENT_BYTES, age_of, close_invites, close_received_by, notices};
 use crate::{Change, MEMBER, Matrix, membership_of};
 
-const TABLE: &str = "owed declines";
 /// Beyond this many, the inviter that is owed most loses its oldest.
 const MAX_DECLINES: usize = 1024;
 
@@ -63,9 +63,13 @@ pub(crate) async fn close_and_owe(
         delete(matrix, surplus).await?;
     }
     let (row, records) = (decline.clone(), &matrix.rooms.context().records);
-    records.run(move |it| it.put(TABLE, &row.key(), &serde_json::to_vec(&row)?)).await?;
-    close_invites(matrix, room_id, user).await?;
-    matrix.joins.give_up_unverified(room_id, user, &decline.ends).await?;
+    records.run(move |it| copied::put(it, TABLE, &row.key(), &serde_json::to_vec(&row)?)).await?;
+    // The invite stays open until the decline has its copies, so that the retry finds it.
+    if let Err(error) = matrix.replicas.save_records(None).await {
+        delete(matrix, &decline).await?;
+        return Err(error.into());
+    }
+    decline.close(matrix).await?;
     matrix.spawn(keep_offering(matrix.clone(), decline));
     Ok(())
 }
@@ -73,6 +77,13 @@ pub(crate) async fn close_and_owe(
 /// Goes on with the declines that a restart has interrupted.
 pub(crate) async fn resume(matrix: Matrix) {
     for decline in stored(&matrix).await.unwrap_or_default() {
+        matrix.spawn(keep_offering(matrix.clone(), decline));
+    }
+}
+
+/// Goes on with one that a replica has handed back.
+pub(crate) fn restore(matrix: &Matrix, row: &copied::Row) {
+    if let Ok(decline) = serde_json::from_slice(&row.value) {
         matrix.spawn(keep_offering(matrix.clone(), decline));
     }
 }
@@ -92,6 +103,12 @@ async fn keep_offering(matrix: Matrix, decline: Decline) {
 }
 
 impl Decline {
+    /// Closes what it turns down. A crash or a lost disk can leave that open.
+    async fn close(&self, matrix: &Matrix) -> Result<(), MatrixError> {
+        close_received_by(matrix, (&self.room_id, &self.user_id), self.owed_since_ts).await?;
+        Ok(matrix.joins.give_up_unverified(&self.room_id, &self.user_id, &self.ends).await?)
+    }
+
     async fn offer(&self, matrix: &Matrix) -> Result<Progress, MatrixError> {
         let Self { room_id, user_id: user, .. } = self;
         if let Some(progress) = self.obstacle(matrix).await? {
@@ -128,17 +145,21 @@ impl Decline {
     async fn obstacle(&self, matrix: &Matrix) -> Result<Option<Progress>, MatrixError> {
         let Self { room_id, user_id: user, ends, .. } = self;
         let (context, key) = (matrix.rooms.context(), self.key());
-        let invites = matrix.invites.of(room_id, user);
-        // An invite that is delivered again is a new question to its user.
-        if invites.iter().any(|it| ends.contains(&it.event_id))
-            || matrix.rooms.require_not_deleted(room_id).is_err()
+        if context.losses.may_lack_anything() || !matrix.replicas.has_room_list() {
+            return Ok(Some(Progress::Owed));
+        }
+        if matrix.rooms.require_not_deleted(room_id).is_err()
             || context.records.run(move |it| it.get(TABLE, &key)).await?.is_none()
         {
             return Ok(Some(Progress::Over));
         }
+        self.close(matrix).await?;
+        let invites = matrix.invites.of(room_id, user);
+        // An invite that is delivered again is a new question to its user.
+        if invites.iter().any(|it| ends.contains(&it.event_id)) {
+            return Ok(Some(Progress::Over));
+        }
         if invites.iter().any(|it| !it.is_disowned)
-            || context.losses.may_lack_anything()
-            || !matrix.replicas.has_room_list()
             || matrix.joins.has_unverified(room_id, user).await?
             || matrix.joins.is_pending_for(room_id, user).await?
         {
@@ -190,7 +211,10 @@ async fn stored(matrix: &Matrix) -> Result<Vec<Decline>, JobError> {
 
 async fn delete(matrix: &Matrix, decline: &Decline) -> Result<(), JobError> {
     let key = decline.key();
-    matrix.rooms.context().records.run(move |it| it.delete(TABLE, &key)).await
+    matrix.rooms.context().records.run(move |it| copied::delete(it, TABLE, &key)).await?;
+    // Its reason may be redacted.
+    matrix.replicas.scrub_records_soon();
+    Ok(())
 }
 
 #[cfg(test)]

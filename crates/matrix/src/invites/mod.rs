@@ -4,7 +4,7 @@
 //! | An invite is | when | until |
 //! |---|---|---|
 //! | shown | it has been signed | one of the rows below |
-//! | hidden | our view of its room has something after it, or else its sender disowns it | that changes, as a resolution can undo a kick |
+//! | hidden | our view of its room has something after it, or else its sender disowns it, or our witnesses have seen it end | that changes, as a resolution can undo a kick |
 //! | forgotten | its user answers, its sender's server sends a removal that cites it, or its room is deleted | it is delivered again |
 
 pub(super) mod notices;
@@ -78,7 +78,7 @@ pub struct Invite {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     address: Option<IpAddr>,
-    /// Whether its sender's server has said that it has ended, when it was last asked.
+    /// Whether its sender's server or our witnesses have said that it has ended, when they last answered.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
     pub(crate) is_disowned: bool,
@@ -454,6 +454,17 @@ pub(crate) async fn close_invites(
     forget(matrix, matrix.invites.of(room_id, user)).await
 }
 
+/// The same for those that had come by some time of our own clock.
+pub(crate) async fn close_received_by(
+    matrix: &Matrix,
+    (room_id, user): (&RoomId, &str),
+    ts: i64,
+) -> Result<(), MatrixError> {
+    let mut invites = matrix.invites.of(room_id, user);
+    invites.retain(|it| it.received_ts <= ts);
+    forget(matrix, invites).await
+}
+
 /// Forgets the invites that a user's own membership answers. A retry brings an old event, which
 /// answers none that has come since. Both times are from our own clock.
 pub(crate) async fn close_answered(matrix: &Matrix, answer: &Pdu) -> Result<(), MatrixError> {
@@ -471,7 +482,7 @@ pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
     let unsure = invites.iter().filter(|(_, standing)| may_ask && *standing != Standing::InForce);
     let unsure = unsure.map(|(invite, _)| invite.clone()).collect();
     let asked_ts = now_ms();
-    let answers = standing::ask_inviters(matrix, unsure).await;
+    let answers = standing::ask_others(matrix, unsure).await;
     let have_ended =
         BTreeMap::from_iter(answers.iter().map(|(it, has_ended)| (it.key(), *has_ended)));
     invites.retain(|(invite, _)| have_ended.get(&invite.key()) != Some(&true));

@@ -1,14 +1,16 @@
 //! Telling which invites have ended.
 //!
 //! Our own view of the room says so if it can. Otherwise the inviting server is asked. It may take its
-//! invites back anyway, so believing it gives nobody more power.
+//! invites back anyway, so believing it gives nobody more power. If it cannot tell, the operator's witnesses
+//! that hold the room may have seen the end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, RoomId, ServerName, is_user_of};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_node::join::client::ask_for_template;
@@ -20,15 +22,18 @@ use roomstate_room::Membership;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Invite, MAX_FROM_ONE_SERVER, is_removal};
+use super::{Invite, Key, MAX_FROM_ONE_SERVER, is_removal};
 use crate::{MEMBER, Matrix, membership_of};
 
 const ASKED_AT_ONCE: usize = 64;
+/// Strangers choose these rooms, and our joins need the witnesses more.
+const ASKED_OF_WITNESSES_AT_ONCE: usize = 4;
 const MAX_ANSWER_BYTES: usize = 4 << 10;
 
 /// What our view of a room says about an invite.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Standing {
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Standing {
     InForce,
     /// A kick, a ban or its user's answer has come after it.
     Ended,
@@ -37,7 +42,28 @@ pub(super) enum Standing {
     Unknown,
 }
 
-/// An invite, as its server is asked about it.
+/// What a server says about an invite.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Reply {
+    /// Whether it has ended or is absent. An earlier version and a Matrix server say no more.
+    IsOver(bool),
+    Standing(Standing),
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Wanted {
+    #[serde(default)]
+    standing: bool,
+}
+
+impl Reply {
+    fn is_over(self) -> bool {
+        matches!(self, Self::IsOver(true) | Self::Standing(Standing::Ended | Standing::Absent))
+    }
+}
+
+/// An invite, as another server is asked about it.
 #[derive(Serialize, Deserialize)]
 struct Question {
     user_id: String,
@@ -75,33 +101,82 @@ pub(super) async fn is_current(matrix: &Matrix, room_id: &RoomId) -> bool {
     matches!(timeout(Timers::DEFAULT.matrix.invite_check, look).await, Ok(Ok(it)) if it.caught_up)
 }
 
-/// Those of the invites of which their own servers say in time that they have ended.
+/// Those of the invites of which their own servers or our witnesses say in time that they have ended.
 pub(super) async fn disowned(matrix: &Matrix, invites: Vec<Invite>) -> Vec<Invite> {
-    ask_inviters(matrix, invites).await.into_iter().filter(|it| it.1).map(|it| it.0).collect()
+    ask_others(matrix, invites).await.into_iter().filter(|it| it.1).map(|it| it.0).collect()
 }
 
-/// Those of the invites whose own servers answer in time, each with whether it has ended.
-pub(super) async fn ask_inviters(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
-    let mut by_inviter = BTreeMap::<_, Vec<_>>::new();
+/// Those of the invites about which their own servers or our witnesses answer in time, each with whether it has ended.
+pub(super) async fn ask_others(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
+    let ask_inviter = async |invites: Vec<Invite>| {
+        let [_, _, inviter] = invites[0].key();
+        let questions = Vec::from_iter(invites.iter().map(question));
+        let replies = ask_server(matrix, &inviter.into(), &invites[0].room_id, &questions).await;
+        Vec::from_iter(
+            invites.iter().zip(replies).filter_map(|(it, reply)| Some((it.key(), reply?))),
+        )
+    };
+    let asking = Vec::from_iter(by_inviter(&invites).map(ask_inviter));
+    let mut replies = in_time(asking, ASKED_AT_ONCE).await;
+    let is_untold = |it: &&Invite| {
+        replies.get(&it.key()).is_none_or(|it| *it == Reply::Standing(Standing::Unknown))
+    };
+    let untold = by_inviter(invites.iter().filter(is_untold));
+    let asking = Vec::from_iter(untold.map(|it| ask_witnesses(matrix, it)));
+    replies.extend(in_time(asking, ASKED_OF_WITNESSES_AT_ONCE).await);
+    let told = |it: Invite| replies.get(&it.key()).map(|reply| (it, reply.is_over()));
+    invites.into_iter().filter_map(told).collect()
+}
+
+/// Each server's invites to each room.
+fn by_inviter<'a>(
+    invites: impl IntoIterator<Item = &'a Invite>,
+) -> std::vec::IntoIter<Vec<Invite>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
     for invite in invites {
         let [room_id, _, inviter] = invite.key();
-        by_inviter.entry((room_id, inviter)).or_default().push(invite);
+        groups.entry((room_id, inviter)).or_default().push(invite.clone());
     }
-    let asking = Vec::from_iter(by_inviter.into_values().map(|invites| ask(matrix, invites)));
-    let answers = futures::stream::iter(asking).buffer_unordered(ASKED_AT_ONCE);
-    answers.take_until(sleep(Timers::DEFAULT.matrix.invite_check)).concat().await
+    Vec::from_iter(groups.into_values()).into_iter()
 }
 
-/// Asks about one server's invites to one room.
-async fn ask(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Invite, bool)> {
-    let ([_, _, inviter], questions) =
-        (invites[0].key(), Vec::from_iter(invites.iter().map(question)));
-    let have_ended = ask_server(matrix, &inviter.into(), &invites[0].room_id, &questions).await;
-    invites
+async fn in_time(
+    asking: Vec<impl Future<Output = Vec<(Key, Reply)>>>,
+    at_once: usize,
+) -> BTreeMap<Key, Reply> {
+    let replies = futures::stream::iter(asking).buffer_unordered(at_once);
+    replies
+        .take_until(sleep(Timers::DEFAULT.matrix.invite_check))
+        .concat()
+        .await
         .into_iter()
-        .zip(have_ended)
-        .filter_map(|(invite, answer)| Some((invite, answer?)))
         .collect()
+}
+
+/// Those of one room's invites that enough of the operator's witnesses have seen end, or hold to be in force.
+/// A witness that merely lacks one may be behind.
+async fn ask_witnesses(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Key, Reply)> {
+    let witnesses = &matrix.rooms.context().settings.witnesses;
+    let Ok(Some(policy)) = witnesses.policy() else { return Vec::new() };
+    let others = witnesses.servers.iter().filter(|it| *it != matrix.name());
+    let (room_id, questions) = (&invites[0].room_id, Vec::from_iter(invites.iter().map(question)));
+    let asking = Vec::from_iter(others.map(|it| ask_roomstate(matrix, it, room_id, &questions)));
+    let (mut answers, mut heard) = (FuturesUnordered::from_iter(asking), Vec::<Vec<_>>::new());
+    let mut agreed = Vec::new();
+    while agreed.len() < invites.len()
+        && let Some(answer) = answers.next().await
+    {
+        heard.extend(answer.ok());
+        let verdict = |(index, invite): (usize, &Invite)| {
+            let is_agreed = |reply: &Reply| {
+                heard.iter().filter(|it| it.get(index) == Some(reply)).count() >= policy.threshold()
+            };
+            let verdicts = [Standing::InForce, Standing::Ended].map(Reply::Standing);
+            Some((invite.key(), verdicts.into_iter().find(is_agreed)?))
+        };
+        agreed = invites.iter().enumerate().filter_map(verdict).collect();
+    }
+    agreed
 }
 
 /// Whether one of some servers says that an invite has ended, and none says otherwise.
@@ -118,8 +193,8 @@ pub async fn has_ended_at(
             Timers::DEFAULT.matrix.invite_check,
             ask_server(matrix, server, room_id, &question),
         );
-        if let Ok([Some(has_ended)]) = asking.await.as_deref() {
-            answers.push(*has_ended);
+        if let Ok([Some(reply)]) = asking.await.as_deref() {
+            answers.push(reply.is_over());
         }
     }
     answers.into_iter().min().unwrap_or(false)
@@ -130,17 +205,30 @@ async fn ask_server(
     server: &ServerName,
     room_id: &RoomId,
     questions: &[Question],
-) -> Vec<Option<bool>> {
-    let request = matrix.client.post(server, room_path(room_id, "ended_invites")).json(&questions);
-    match request.max_response_bytes(MAX_ANSWER_BYTES).send().await {
-        Ok(response) => response.json().await.unwrap_or_default(),
+) -> Vec<Option<Reply>> {
+    match ask_roomstate(matrix, server, room_id, questions).await {
+        Ok(replies) => replies.into_iter().map(Some).collect(),
         Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 404 | 405) => {
             let asking =
                 questions.iter().map(|it| ask_matrix_server(matrix, server, room_id, &it.user_id));
-            join_all(Vec::from_iter(asking)).await
+            join_all(Vec::from_iter(asking))
+                .await
+                .into_iter()
+                .map(|it| it.map(Reply::IsOver))
+                .collect()
         }
         Err(_) => Vec::new(),
     }
+}
+
+async fn ask_roomstate(
+    matrix: &Matrix,
+    server: &ServerName,
+    room_id: &RoomId,
+    questions: &[Question],
+) -> Result<Vec<Reply>, ClientError> {
+    let request = matrix.client.post(server, room_path(room_id, "ended_invites?standing=true"));
+    request.json(&questions).max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await
 }
 
 /// Matrix has no such question, but only a user who is still invited gets the template of a leave.
@@ -204,12 +292,13 @@ pub async fn inviters_ahead(
     room.run(Priority::Join, look).await
 }
 
-/// Tells a server for each of our invites of its users whether that has ended, or never got into the room.
+/// Tells a server for each of some invites of its users whether that has ended, or never got into the room.
 pub(crate) async fn answer(
     State(matrix): State<Matrix>,
     Path(room_id): Path<RoomId>,
+    Query(wanted): Query<Wanted>,
     request: Signed,
-) -> Result<Json<Vec<bool>>, MatrixError> {
+) -> Result<Json<Vec<Reply>>, MatrixError> {
     let mut questions: Vec<Question> = request.json()?;
     questions.truncate(MAX_FROM_ONE_SERVER);
     if !questions.iter().all(|it| is_user_of(&request.origin, &it.user_id)) {
@@ -222,8 +311,10 @@ pub(crate) async fn answer(
             matrix.room(&room_id)?.run_as(request.sender(), Priority::Live, look).await?
         }
     };
-    let has_ended = |standing| matches!(standing, Standing::Ended | Standing::Absent);
-    Ok(Json(standings.into_iter().map(has_ended).collect()))
+    let replies = standings.into_iter().map(Reply::Standing);
+    Ok(Json(
+        replies.map(|it| if wanted.standing { it } else { Reply::IsOver(it.is_over()) }).collect(),
+    ))
 }
 
 fn question(invite: &Invite) -> Question {

@@ -59,7 +59,7 @@ async fn look_at(matrix: &Matrix, invites: Vec<Invite>) -> Result<(), MatrixErro
             _ => {}
         }
     }
-    for (invite, has_ended) in standing::ask_inviters(matrix, unsure).await {
+    for (invite, has_ended) in standing::ask_others(matrix, unsure).await {
         amend(matrix, &invite, move |it| it.is_disowned = has_ended).await?;
     }
     Ok(())

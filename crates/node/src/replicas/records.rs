@@ -299,10 +299,8 @@ async fn merge(
     };
     let (changed, hand_back) = replicas.0.context.records.run(merge).await?;
     // The earlier version may have had words that are redacted now, or will be.
-    if changed
-        .iter()
-        .any(|row| [copied::INVITES, copied::JOINS, copied::PLANS].contains(&&*row.table))
-    {
+    let with_words = [copied::INVITES, copied::JOINS, copied::OWED_DECLINES, copied::PLANS];
+    if changed.iter().any(|row| with_words.contains(&&*row.table)) {
         replicas.scrub_records_soon();
     }
     for row in changed.into_iter().filter(|row| row.owner.is_none()) {

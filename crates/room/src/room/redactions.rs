@@ -128,6 +128,20 @@ impl<L: Log> Room<L> {
         self.outdate_copies_of(target);
     }
 
+    /// Whether nothing but such a redaction keeps the content of the event at a position from readers.
+    pub fn is_hidden_at(&self, position: Position) -> bool {
+        let (id, origin) = (self.id_at(position), self.dag.origin_of(position.event()));
+        self.dag.is_reached_by_waiting(&id, origin)
+            && !self.is_redacted_at(position)
+            && !self.lacks_content_at(position)
+    }
+
+    /// The positions of all such events.
+    pub fn hidden_positions(&self) -> BTreeSet<Position> {
+        let targets = self.dag.redactions.hiding.keys().filter_map(|id| self.position(id));
+        targets.filter(|&it| self.is_hidden_at(it)).collect()
+    }
+
     fn outdate_copies_of(&mut self, target: &EventId) {
         if self.holds(target) {
             self.dag.redactions.erasures += 1;
@@ -375,11 +389,14 @@ impl Dag {
 
     /// The copy of a stored event that readers get.
     pub fn shown_copy(&self, stored: Pdu) -> Pdu {
-        let mut waiting = self.redactions.hiding.get(&stored.id()).into_iter().flatten();
         let is_hidden = self.is_targeted(&stored.id()) && self.is_erased(&stored)
-            || waiting.any(|(_, only)| only.as_ref().is_none_or(|it| it == stored.origin()))
-                && !is_kept_whole(&stored);
+            || self.is_reached_by_waiting(&stored.id(), stored.origin()) && !is_kept_whole(&stored);
         if is_hidden { stored.redacted() } else { stored }
+    }
+
+    fn is_reached_by_waiting(&self, target: &EventId, origin: &str) -> bool {
+        let mut waiting = self.redactions.hiding.get(target).into_iter().flatten();
+        waiting.any(|(_, only)| only.as_ref().is_none_or(|it| it == origin))
     }
 
     /// Whether an event's content may be hidden.

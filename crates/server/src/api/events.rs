@@ -1,5 +1,6 @@
 //! Events in and out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -27,6 +28,7 @@ const MAX_REFUSED: usize = 100_000;
 /// An export that nobody reads keeps a few such chunks in memory.
 const EXPORTED_BYTES_PER_JOB: usize = 128 << 10;
 const HASHED_PER_JOB: usize = 16_384;
+const MAX_NAMED_HIDDEN: usize = 64;
 const NEXT_HEADER: &str = "roomstate-next";
 
 #[derive(Serialize, ToSchema)]
@@ -194,11 +196,15 @@ pub(super) async fn export(
     // Events may have begun or ceased to wait while that job was in the queue.
     let waiting = [(WAITING_HEADER, assumed + waiting.max(unresolved()))];
     partial.require(is_whole)?;
-    let (after, late_before) = after.map(|it| split_token(&it)).unzip();
+    let (after, hidden_before) = after.map(|it| split_token(&it, '~')).unzip();
+    let (after, late_before) = after.map(|it| split_token(&it, '-')).unzip();
     let list_late = move |room: &mut LiveRoom| {
-        room.require_incarnation(incarnation).map(|()| made_whole_since(room, late_before))
+        room.require_incarnation(incarnation)?;
+        let hidden = room.hidden_positions().into_iter().map(Position::index);
+        Ok((made_whole_since(room, late_before), BTreeSet::from_iter(hidden)))
     };
-    let (mut late, late_so_far) = room.run_admitted(Priority::Bulk, list_late).await?;
+    let ((mut late, late_so_far), hidden) = room.run_admitted(Priority::Bulk, list_late).await?;
+    let (late_so_far, hidden) = (late_so_far + &part_for_hidden(&hidden), Arc::new(hidden));
     // Whoever counts lines has no use for a token, which takes a pass over all IDs.
     let next = match from {
         0 => Some([(NEXT_HEADER, token_of(&room, incarnation, length).await? + &late_so_far)]),
@@ -213,10 +219,13 @@ pub(super) async fn export(
             return Err(MatrixError::invalid_param(hint));
         }
     };
-    late.retain(|it| *it < from);
+    late.extend(
+        hidden_in(&hidden_before.unwrap_or_default(), from).filter(|it| !hidden.contains(it)),
+    );
+    let late = BTreeSet::from_iter(late.into_iter().filter(|it| *it < from));
     let positions = late.into_iter().chain(from..length);
     let chunks = futures::stream::try_unfold(positions, move |mut positions| {
-        let room = room.clone();
+        let (room, hidden) = (room.clone(), hidden.clone());
         async move {
             let job = room.run_admitted(Priority::Bulk, move |room| {
                 room.require_incarnation(incarnation)?;
@@ -224,7 +233,11 @@ pub(super) async fn export(
                 while bytes < EXPORTED_BYTES_PER_JOB
                     && let Some(next) = positions.next()
                 {
-                    let event = room.event_at(Position::new(next))?;
+                    let mut event = room.event_at(Position::new(next))?;
+                    // The token does not name one that has been hidden since, so no later export would mend it.
+                    if room.is_hidden_at(Position::new(next)) && !hidden.contains(&next) {
+                        event = room.stored_copy(&event.id())?.unwrap_or(event);
+                    }
                     bytes += event.size_bytes();
                     if !room.is_unverified_at(Position::new(next))? {
                         events.push((room.reach_to_export(&event)?, event));
@@ -244,10 +257,23 @@ pub(super) async fn export(
     Ok((waiting, next, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
 }
 
-/// A token's part for the room's first events, and that for those whose content came late.
-fn split_token(token: &str) -> (String, String) {
-    let (first, late) = token.split_at(token.find('-').unwrap_or(token.len()));
-    (first.into(), late.into())
+/// A token has a part for the room's first events, one from `-` on for those whose content came late, and one
+/// from `~` on for those whose content a waiting redaction hides.
+fn split_token(token: &str, sign: char) -> (String, String) {
+    let (first, rest) = token.split_at(token.find(sign).unwrap_or(token.len()));
+    (first.into(), rest.into())
+}
+
+/// It names the first few positions. A full list stands for all later ones too.
+fn part_for_hidden(hidden: &BTreeSet<usize>) -> String {
+    hidden.iter().take(MAX_NAMED_HIDDEN).map(|it| format!("~{it}")).collect()
+}
+
+/// The positions before `end` that such a part stands for.
+fn hidden_in(part: &str, end: usize) -> impl Iterator<Item = usize> + use<> {
+    let named = Vec::from_iter(part.split('~').filter_map(|it| it.parse().ok()));
+    let rest = named.get(MAX_NAMED_HIDDEN - 1).map_or(end, |last| *last)..end;
+    named.into_iter().chain(rest)
 }
 
 /// The positions of the events that have got their content since the export with that second part of a
@@ -261,9 +287,7 @@ fn made_whole_since(room: &LiveRoom, earlier: Option<String>) -> (Vec<usize>, St
     let earlier = earlier.unwrap_or_default();
     let count = earlier.split(['-', '.']).nth(1).and_then(|it| it.parse().ok());
     let fits = |count: &usize| whole.get(..*count).is_some_and(|it| part_for(it) == earlier);
-    let mut new =
-        Vec::from_iter(whole[count.filter(fits).unwrap_or(0)..].iter().map(|it| it.index()));
-    new.sort_unstable();
+    let new = Vec::from_iter(whole[count.filter(fits).unwrap_or(0)..].iter().map(|it| it.index()));
     (new, if whole.is_empty() { String::new() } else { part_for(&whole) })
 }
 

@@ -136,6 +136,11 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
+    fn has_only(&self, room_id: &RoomId, events: usize) -> bool {
+        let room = self.server().ok().and_then(|it| it.rooms.get(room_id));
+        room.is_some_and(|it| it.summary().resolved <= 1 + events)
+    }
+
     fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId> {
         self.with_server(async move |server| {
             let (event, ..) = send_event(&server, &room_id, draft, txn_id.as_deref(), true).await?;

@@ -110,6 +110,8 @@ impl<'a> ResidentView<'a> {
         // A longer span is limited anyway.
         let new = new.start.max(new.end.saturating_sub(MAX_SEARCHED))..new.end;
         let blanks = self.room.lacking_content_from(Position::new(new.start));
+        // A client would keep the blank copy of a hidden message, also once the redaction has failed.
+        let blanks = blanks.chain(self.room.hidden_positions());
         let suspects =
             blanks.chain(self.room.doubtful_redactions(MAX_SEARCHED)).map(Position::index);
         let suspects = suspects.filter(|it| new.contains(it)).chain(earlier.iter().copied());
@@ -117,6 +119,7 @@ impl<'a> ResidentView<'a> {
         for at in BTreeSet::from_iter(suspects.map(Position::new)) {
             let is_withheld = self.room.key_at(at).is_none()
                 && (self.room.lacks_content_at(at)
+                    || self.room.is_hidden_at(at)
                     || self.room.event_at(at)?.event_type() == "m.room.redaction"
                         && !self.is_obeyed_at(at)?);
             withheld.extend(is_withheld.then_some(at.index()));
@@ -191,6 +194,15 @@ impl<'a> ResidentView<'a> {
         late.filter(|it| it.index() < from.end.min(to.end)).collect()
     }
 
+    /// Those whose content has been shown again between the two. A reader may have had them before.
+    fn shown_again(&mut self, from: &Extent, to: &Extent) -> Result<Vec<Position>> {
+        let mut present = self.room.present();
+        let ids = present.shown_again()?.iter().take(to.shown_again).skip(from.shown_again);
+        let ids = Vec::from_iter(ids.copied());
+        let positions = ids.iter().filter_map(|id| self.room.position(id));
+        Ok(positions.filter(|it| it.index() < from.end.min(to.end)).collect())
+    }
+
     /// Where the log ended at a member's handover, and those of its events which that member's timeline
     /// had from a position on, or lacked.
     fn handed_over(
@@ -234,11 +246,13 @@ impl View for ResidentView<'_> {
         let (heads, start) = (Vec::from_iter(heads), earlier.map_or(0, |it| it.end));
         // The room may have grown since the heads were found.
         let end = heads.iter().map(|head| head + 1).fold(start, usize::max);
+        let shown_again = self.room.present().shown_again()?.len();
         let mut extent = Extent {
             withheld: self.withheld(earlier.map_or(&[], |it| &it.withheld), start..end)?,
             is_narrowed: earlier.is_some_and(|it| it.is_narrowed),
             print: fingerprint(self.room, Position::new(end)),
             made_whole: self.room.made_whole(0).len(),
+            shown_again,
             heads,
             end,
             ..Extent::default()
@@ -294,7 +308,12 @@ impl View for ResidentView<'_> {
             }
             let (states, end) =
                 ([self.state(from)?, self.state(to)?], Position::new(from.end.min(to.end)));
-            let unhidden = self.room.present().unhidden(states, end);
+            let mut unhidden = self.room.present().unhidden(states, end);
+            let mut again = self.shown_again(from, to)?;
+            again.retain(|&it| {
+                self.room.key_at(it).is_none() && !from.withheld.contains(&it.index())
+            });
+            unhidden.extend(again);
             let whole =
                 self.late_events(from, to).into_iter().filter(|&it| self.room.key_at(it).is_none());
             let has_unhidden = !unhidden.is_empty();
@@ -377,7 +396,8 @@ impl View for ResidentView<'_> {
         let (mut events, None) = self.events(extent, at..at + 1).await? else {
             return Err(unanswered());
         };
-        Ok(events.pop())
+        let is_hidden = self.room.is_hidden_at(Position::new(at));
+        Ok(events.pop().map(|it| Found { lacks_content: it.lacks_content && !is_hidden, ..it }))
     }
 
     async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>> {
@@ -477,7 +497,7 @@ impl View for ResidentView<'_> {
         let Some(mut keys) = self.room.differing_keys(states, MAX_CHANGED_ENTRIES) else {
             return Ok(None);
         };
-        for position in self.late_events(from, to) {
+        for position in [self.late_events(from, to), self.shown_again(from, to)?].concat() {
             if self.room.is_entry_of(states[1], position) {
                 keys.extend(self.room.key_at(position).map(|it| (it.0.into(), it.1.into())));
             }

@@ -1,9 +1,11 @@
 //! Events that a ban, a kick, a mute or a join rule hid, and that count again since it has lost or ended.
 //!
-//! A timeline judges each event as it passes. So whoever follows one has to be told of these.
+//! A timeline judges each event as it passes. So whoever follows one has to be told of these, and of those
+//! whose content a waiting redaction has hidden for a while.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use roomstate_event::EventId;
 use roomstate_protocol::parents::{Effect, Position};
 use roomstate_protocol::sync::wire::unpack_ids;
 use roomstate_room::{Membership, Restrictions, Room, StateId};
@@ -17,21 +19,34 @@ const UNHIDINGS_KEY: &str = "unhidings";
 const MAX_UNHIDINGS_KEPT: usize = 256;
 /// Its keys are the IDs of the events that a reader was not shown.
 const HIDDEN_TABLE: &str = "hidden events";
+/// The IDs of the events whose content is shown again, by their numbers in that order.
+const SHOWN_AGAIN_TABLE: &str = "shown again";
 
-/// Those by their senders, once they have been loaded.
+/// The two tables, once they have been loaded.
 #[derive(Default)]
-pub(super) struct Hidden(Option<HashMap<String, BTreeSet<Position>>>);
+pub(super) struct Hidden {
+    by_sender: Option<HashMap<String, BTreeSet<Position>>>,
+    shown_again: Option<Vec<EventId>>,
+}
 
 impl Hidden {
+    fn shown_again(&mut self, room: &mut Room<Database>) -> Result<&mut Vec<EventId>, JobError> {
+        let mut ids = Vec::new();
+        if self.shown_again.is_none() {
+            room.log_mut().each(SHOWN_AGAIN_TABLE, |_, id| ids.extend(unpack_ids(id)))?;
+        }
+        Ok(self.shown_again.get_or_insert(ids))
+    }
+
     fn by_sender(
         &mut self,
         room: &mut Room<Database>,
     ) -> Result<&mut HashMap<String, BTreeSet<Position>>, JobError> {
         let mut ids = Vec::new();
-        if self.0.is_none() {
+        if self.by_sender.is_none() {
             room.log_mut().each(HIDDEN_TABLE, |id, _| ids.extend(unpack_ids(id)))?;
         }
-        let by_sender = self.0.get_or_insert_default();
+        let by_sender = self.by_sender.get_or_insert_default();
         for event in ids.iter().filter_map(|id| room.position(id)) {
             by_sender.entry(room.sender_at(event).into()).or_default().insert(event);
         }
@@ -98,6 +113,19 @@ impl Present<'_> {
         });
         let hidden = hidden_by(room, before, &suspects);
         Vec::from_iter(&hidden - &hidden_by(room, after, &hidden))
+    }
+
+    /// The events whose content a waiting redaction has hidden and then given back, in that order.
+    pub fn shown_again(&mut self) -> Result<&[EventId], JobError> {
+        Ok(self.memory.hidden.shown_again(self.room)?)
+    }
+
+    pub(in crate::rooms) fn note_shown_again(&mut self, id: EventId) -> Result<(), JobError> {
+        let ids = self.memory.hidden.shown_again(self.room)?;
+        let number = ids.len() as u64;
+        self.room.log_mut().put(SHOWN_AGAIN_TABLE, &number.to_be_bytes(), id.as_bytes())?;
+        ids.push(id);
+        Ok(())
     }
 
     /// Whether events have been unhidden while the log ended at `start` or later, and before `end`.

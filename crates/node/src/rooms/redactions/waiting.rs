@@ -125,6 +125,7 @@ impl Hiding {
                 if room.event(&target)?.is_some_and(|it| it.is_whole() && was_hidden) {
                     let length = room.len() - usize::from(room.position(&id).is_some());
                     room.present().note_unhiding(length)?;
+                    room.present().note_shown_again(target)?;
                 }
             }
         }
