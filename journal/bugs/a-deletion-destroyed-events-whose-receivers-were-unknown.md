@@ -15,3 +15,13 @@ with a joined user guards members' events, and none guards a replica's.
 **Test.** The scenarios `deletion-after-a-move-destroys-no-undelivered-event`, `deletion-after-a-lost-machine-destroys-no-undelivered-event` and `deletions-destroy-no-undelivered-event-of-a-member`.
 
 **Cost.** More deletions need `--force`: in a room whose other servers are all out of reach, and were never met as residents.
+
+## A witness without a user, and events that were given up
+
+Such a witness counted none of its members' events. No server counted an event that it had stopped sending to a Matrix server.
+
+**Fix.** The witness counts the events that members have handed to it, until a resident shows them, or a replica that has a user. Events that were given up count too.
+
+**Test.** The scenario `witness-without-a-user-deletes-no-undelivered-event`, and `matrix_servers::a_deletion_counts_an_event_that_was_given_up`.
+
+**Cost.** A room needs `--force` if Synapse never stores one of our events, or if the residents show nothing to that witness and a member has spoken last.

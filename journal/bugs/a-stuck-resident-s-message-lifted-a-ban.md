@@ -37,5 +37,24 @@ It also undid `accept-loss` by handing over the withheld parent, since the dismi
 
 **Cost.** Any change of the power levels behind a gap stops our users' sends, even a promotion. A hostile administrator can do that on purpose, until one of our users demotes it or the operator runs `accept-loss`, and can delay each send by five seconds.
 
-**Still open.** If no demotion waits, an event is acknowledged. Synapse drops it if it has purged its parents, and gets it only once the gap is crossed: `message-behind-a-purged-gap-arrives-or-is-refused`.
-Any follower can claim to lack our events, so a refusal for that would let it silence us.
+## An event that Synapse dropped
+
+If no demotion waits, an event is acknowledged. Synapse dropped it if it had purged its parents, and got it only once the gap was crossed. A refusal was no way out, since any follower can claim to lack our events.
+
+**Fix.** Synapse fetches the parents of a pushed event only if that is deeper than its purge, and nothing checks a depth. So the [dummy event that cites a dropped one](events-whose-parents-synapse-had-purged-never-arrived.md)
+is now deeper than that server's waiting events. It is not sent while any demotion waits, even a dismissed one, or before the gap has been searched for those.
+
+**Test.** The scenario `message-behind-a-purged-gap-arrives-or-is-refused`.
+
+**Cost.** The first event behind such a gap arrives after three tries, which take about ten seconds. An event that was acknowledged before a demotion came to light waits until the gap is crossed.
+
+## A member's message
+
+A witness took a member's event without any of those checks, and passed it on to Synapse.
+
+**Fix.** It puts a new event off for the same reasons as its own. That alone would only delay the reset, since the member offers its event until the gap is gone. So in a room that has put one off, or has an assumption,
+the witness also refuses an event that would undo a later entry. Doing that in every room would cost a merge for each late event, and was not built.
+
+**Test.** The scenario `member-s-message-behind-a-gap-lifts-no-ban`. Its gap is purged, so before the fix the message was acknowledged and never arrived.
+
+**Cost.** Members fall silent with their witnesses. A witness that restarts after a gap was filled takes the event like any late one.

@@ -12,4 +12,16 @@
 
 **Cost.** Synapse fetches up to nine purged ancestors with it. A follower that shows nothing can cause one dummy event for each of our events.
 
-**Still open.** The event is not cited if that merge would change the state: `message-arrives-although-its-merge-would-lift-a-ban`. Its parents are signed, Synapse merges whatever it puts in the timeline, and a new event would double the message. So either the ban or the delivery is lost.
+## If that merge would lift a ban
+
+The event is not cited if its merge would change the state. We had written that either the ban or the delivery is lost. A model that read that argument saw a third way.
+
+**Fix.** If the merge would lift only bans, up to 64, our highest user sends them again, and then the merge changes nothing. A ban is renewed only if its signature was checked and its sender could ban at our old event.
+Otherwise the source of an assumed state could have our user make any ban.
+
+**Test.** The scenario `message-arrives-although-its-merge-would-lift-a-ban`.
+
+**Cost.** Bans under the name of a user who has not asked for them. Like any renewal, one wins against a concurrent unban from a higher user.
+
+**Still open.** If none of our users may ban, or the merge would reset anything else: `message-of-a-plain-user-arrives-although-its-merge-would-lift-a-ban`.
+The event's parents are signed, Synapse merges whatever it puts in the timeline, and a new event would double the message. So either the entry or the delivery is lost.

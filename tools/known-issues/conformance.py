@@ -287,13 +287,22 @@ def invite_by_synapse_ends_with_a_third_server_s_ban():
 
 @must_hold
 def power_levels_that_synapse_redacts_are_sent_again():
-    """Like the next, but A's user has the highest level."""
-    power_levels_that_synapse_redacts_split_no_room(is_outranked=False)
+    """Like the next, but the invite comes once Synapse has other power levels."""
+    invite_under_redacted_levels(awaits_new_levels=True)
 
 
-def power_levels_that_synapse_redacts_split_no_room(is_outranked=True):
+def invite_right_after_redacted_power_levels_splits_no_room():
     """In a private room of version 10, a moderator on Synapse redacts the power levels, and then invites a friend, which it may not.
-    No user of A's has as high a level. In the control it redacts a message."""
+    In the control it redacts a message."""
+    invite_under_redacted_levels()
+
+
+def power_levels_that_synapse_redacts_split_no_room():
+    """The same if no user of A's has as high a level, and the invite comes five seconds later."""
+    invite_under_redacted_levels(is_outranked=True)
+
+
+def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False):
     with set_up():
         a, s = homeserver("A").start(), synapse()
         ada, sam, friend = person(a, "ada"), person(s, "sam"), person(s, "friend")
@@ -303,7 +312,9 @@ def power_levels_that_synapse_redacts_split_no_room(is_outranked=True):
         levels, message = ada.set_level(room, ada, 0) if is_outranked else levels, ada.say(room)
         sam.await_event(room, message)
         ada.await_event(room, sam.redact(room, message) if CONTROL else (sam.redact(room, levels), sam.say(room))[1])
-        time.sleep(5)
+        if awaits_new_levels and not CONTROL:
+            within(30, lambda: sam.ask_in(room, "GET", "state/m.room.power_levels/", format="event").json["event_id"] != levels)
+        time.sleep(5 * is_outranked)
         sam.ask_in(room, "POST", "invite", {"user_id": friend.id})
         friend.ask("POST", f"join/{escape(room)}", {})
         ada.await_event(room, sam.say(room))
@@ -314,7 +325,8 @@ def power_levels_that_synapse_redacts_split_no_room(is_outranked=True):
     eventually(10, check)
 
 
-run([power_levels_that_synapse_redacts_are_sent_again, invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
+run([power_levels_that_synapse_redacts_are_sent_again, invite_right_after_redacted_power_levels_splits_no_room,
+     invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
      redacted_acl_shuts_nobody_out, redacted_power_levels_split_no_room, acl_without_allow_can_be_mended,
      declined_invite_ends_for_the_client, alias_outlasts_its_server_s_users, returning_client_learns_of_a_ban,
      room_without_a_name_has_heroes, dead_alias_blocks_no_change, synapse_s_rate_limit_is_a_wait, own_message_is_known_after_a_restart,

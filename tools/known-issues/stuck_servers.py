@@ -231,18 +231,28 @@ def crossing_lifts_no_ban_for_a_delivered_message():
     require(found == ("ban", "ban"), f"the banned user's membership is {found[0]} on Synapse, and {found[1]} on A")
 
 
-def message_arrives_although_its_merge_would_lift_a_ban():
+def message_of_a_plain_user_arrives_although_its_merge_would_lift_a_ban():
+    """Like the next, but A's user may not ban."""
+    message_arrives_although_its_merge_would_lift_a_ban(may_ban=False)
+
+
+@must_hold
+def message_arrives_although_its_merge_would_lift_a_ban(may_ban=True):
     """A's user speaks while Synapse is down. Within a gap a moderator bans a troll and is demoted, and A crosses that gap.
     In the control nobody is banned."""
     with set_up():
         home, server, room = shared_room(patience=2)
-        _, ban_and_demote = add_moderator_and_troll(home, room)
+        may_ban or home.send(room, LEVELS, home.in_room(home.token, room, "GET", f"state/{LEVELS}/") | {"users": {}}, "")
+        troll, ban_and_demote = add_moderator_and_troll(home, room)
         await_state(server, room, home.tell(room))
         home.stop()
         said = server.say(room)
         server.kill(), home.start()
         await_state(server, room, make_gap(home, room, [server], (lambda: None) if CONTROL else ban_and_demote))
     await_event(home, said, 40)
+    await_state(server, room, home.tell(room))
+    found = membership_on(home, room, troll), content(server, room, entries(server, room)[MEMBER, troll])["membership"]
+    require(CONTROL or found == ("ban", "ban"), f"the banned user's membership is {found[0]} on Synapse, and {found[1]} on A")
 
 
 @must_hold
@@ -473,5 +483,5 @@ run([contact_replaces_no_proven_entry, plain_member_stops_no_verified_join, rest
      crossing_lifts_no_ban_for_a_delivered_message, withdrawn_state_is_gone, forged_state_voids_no_redaction,
      redaction_within_a_gap_counts_once_it_is_filled, witness_that_has_left_stops_no_join, contact_that_has_left_silences_nobody,
      withdrawal_brings_no_redacted_words_back, message_that_synapse_made_an_outlier_is_sent_again, invite_that_synapse_dropped_is_sent_again,
-     message_arrives_although_its_merge_would_lift_a_ban,
+     message_arrives_although_its_merge_would_lift_a_ban, message_of_a_plain_user_arrives_although_its_merge_would_lift_a_ban,
      inspector_sees_a_wrong_stored_state, one_witness_silences_no_resident, audit_sees_damage_beside_redacted_levels], seconds=300)

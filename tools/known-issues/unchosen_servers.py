@@ -7,6 +7,7 @@ from lib.gaps import (
     await_event,
     await_state,
     make_gap,
+    present,
     room_with_moderator,
     start_together,
 )
@@ -80,6 +81,7 @@ def purged_promotion_and_demotion_stop_a_message():
     scene.require_ban_to_outlast(try_say(scene.server, scene.room))
 
 
+@must_hold
 def message_behind_a_purged_gap_arrives_or_is_refused():
     """While A is down, the room goes on and Synapse purges its history. In the control there is no gap."""
     scene = Scene()
@@ -106,6 +108,29 @@ def resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message():
         within(15, lambda: home.has(reply.json["event_id"]))
         shown = home.in_room(home.token, room, "GET", "messages?dir=b")["chunk"]
         require(reply.json["event_id"] in [it["event_id"] for it in shown], "A has acknowledged a message that nobody sees")
+
+
+def resident_that_is_removed_behind_a_gap_acknowledges_nothing_although_it_hears_another():
+    """While A and the resident B are down, Synapse's administrator kicks A's only user, and Synapse purges that. Once A is refused and
+    has heard B, a message must be refused or arrive. In the control nobody is kicked."""
+    scene, other = Scene(), Server("B")
+    home, server, room = scene.home, scene.server, scene.room
+    status = lambda: server.ok("the status", f"{API}/status").json["rooms"][0]
+    with set_up():
+        other.start().settle_in(room, [server])
+        server.set_membership(room, guest := f"@guest:{server.name}", "join")
+        await_event(home, left := server.set_membership(room, server.user, "leave"))
+        await_state(other, room, left)
+        require(within(30, lambda: (status()["detail"] or {}).get("undelivered") == []), "Synapse has not shown all")
+        server.kill()
+        make_gap(home, room, [other], lambda: CONTROL or home.do(room, "kick", user_id=guest))
+        server.start()
+        claim = lambda: str(present(server, room).json.get("heard"))
+        require(within(60, lambda: other.name in claim()), "A does not hear B")
+        require(CONTROL or within(60, lambda: status()["refused_by"]), "Synapse does not refuse A")
+    if (reply := try_say(server, room, guest)).status not in BUSY:
+        is_shown = lambda: reply.json["event_id"] in [it["event_id"] for it in home.in_room(home.token, room, "GET", "messages?dir=b")["chunk"]]
+        require(within(40, is_shown), "A has acknowledged a message that nobody on Synapse sees")
 
 
 @must_hold
@@ -163,6 +188,7 @@ def dismissed_signer_silences_nobody_again():
     server.say(room, patience=15)
 
 
-run([dismissed_signer_silences_nobody_again, restart_after_an_administrator_has_vanished_needs_no_operator,
+run([resident_that_is_removed_behind_a_gap_acknowledges_nothing_although_it_hears_another,
+     dismissed_signer_silences_nobody_again, restart_after_an_administrator_has_vanished_needs_no_operator,
      purged_removal_of_a_moderator_stops_a_message, resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message,
      purged_promotion_and_demotion_stop_a_message, message_behind_a_purged_gap_arrives_or_is_refused, demotion_behind_a_gap_silences_nobody_for_good], seconds=240)

@@ -35,6 +35,10 @@ impl MatrixRelay for Matrix {
         super::roster::note_taken(room, id)
     }
 
+    fn taken(&self, room: &mut LiveRoom) -> Result<Vec<EventId>, JobError> {
+        Ok(super::roster::roster(room)?.taken.values().copied().collect())
+    }
+
     fn pass_on(&self, room: &RoomHandle) {
         self.outbox.wake_senders(room);
     }

@@ -15,6 +15,8 @@ const TABLE: &str = "followers";
 pub(super) const LOOK_BACK: usize = 1024;
 const TAKEN_TABLE: &str = "taken";
 const MAX_TAKEN: usize = 4096;
+/// The key there of the newest event that has been dropped from that table.
+const FORGOTTEN_KEY: &[u8] = b"forgotten";
 const FORMER_TABLE: &str = "former followers";
 pub(super) const MAX_FORMER: usize = 256;
 
@@ -55,6 +57,8 @@ pub(super) struct Roster {
     pub former: BTreeMap<ServerName, EventId>,
     /// By position, the newest events that other servers have handed to us.
     pub taken: BTreeMap<Position, EventId>,
+    /// Any event up to this one may have been among those.
+    pub last_forgotten: Option<Position>,
     /// Servers that were taken for followers, and have turned out to run roomstate.
     pub mistaken: HashSet<ServerName>,
     pub lists_read: HashMap<u32, Instant>,
@@ -91,6 +95,9 @@ fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
     room.log_mut()
         .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
     roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
+    let forgotten = room.log_mut().get(TAKEN_TABLE, FORGOTTEN_KEY)?;
+    let forgotten = forgotten.and_then(|id| id.try_into().ok()).map(EventId::from_bytes);
+    roster.last_forgotten = forgotten.map(|id| room.position(&id).unwrap_or(room.end().back(1)));
     Ok(roster)
 }
 
@@ -103,12 +110,17 @@ pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
 /// follower that we have yet to hear of.
 pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
     let Some(position) = room.position(&id) else { return Ok(()) };
-    let taken = &mut roster(room)?.taken;
+    room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?;
+    let Roster { taken, last_forgotten, .. } = roster(room)?;
     taken.insert(position, id);
-    if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
-        room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?;
+    let Some((at, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() else {
+        return Ok(());
+    };
+    if Some(at) > *last_forgotten {
+        *last_forgotten = Some(at);
+        room.log_mut().put(TAKEN_TABLE, FORGOTTEN_KEY, oldest.as_bytes())?;
     }
-    Ok(room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?)
+    Ok(room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?)
 }
 
 pub(super) fn store_follower(

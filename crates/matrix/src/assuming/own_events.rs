@@ -9,7 +9,7 @@ use roomstate_room::{Position, SERVER_ACL};
 
 use crate::RemoteHistory;
 use crate::outbox::queue::{
-    owed_to_followers, unconfirmed_entries, unshown, was_owed_at_withdrawal,
+    still_being_sent, unconfirmed_entries, unshown, was_owed_at_withdrawal,
 };
 use crate::remote_state::fetch_one;
 
@@ -106,7 +106,7 @@ pub fn has_undelivered_setting(
     head: EventId,
     state: &[EventId],
 ) -> Result<bool, JobError> {
-    let (mut ours, owed) = (settings_after(room, head)?, owed_to_followers(room)?);
+    let (mut ours, owed) = (settings_after(room, head)?, still_being_sent(room)?);
     ours.retain(|id| owed.contains(id) && !state.contains(id));
     for id in ours {
         let (setting, position) = (room.held(&id)?, room.position(&id));

@@ -82,7 +82,7 @@ impl Checker {
 }
 
 /// What an answer to `GET /event` shows, unless it is a passing failure.
-fn finding_in(
+pub(super) fn finding_in(
     answer: Result<Vec<Pdu>, ClientError>,
     id: EventId,
     may_be_joining: bool,

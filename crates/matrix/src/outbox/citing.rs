@@ -4,10 +4,12 @@
 use std::collections::HashSet;
 
 use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_node::renewal::renew_before_merge;
+use roomstate_node::rooms::demotions_among;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
-use crate::Matrix;
 use crate::roster::LOOK_BACK;
+use crate::{Matrix, hidden_demotions};
 
 /// The events that such dummy events have cited since the room was loaded.
 #[derive(Default)]
@@ -20,29 +22,49 @@ pub(super) async fn cite_dropped(
     name: ServerName,
     id: EventId,
 ) -> Result<(), JobError> {
-    let choose = move |room: &mut LiveRoom| {
-        let is_theirs = |it: &_| server_of(room.sender_at(*it)) == Some(&name);
-        let newest = room.end().back(LOOK_BACK).until(room.end()).rev().find(is_theirs);
-        let (Some(newest), Some(_)) = (newest, room.position(&id)) else { return Ok(Vec::new()) };
-        let event = room.held(&id)?;
+    let look = move |room: &mut LiveRoom| {
+        if room.position(&id).is_none() || room.slot::<Cited>().0.0.contains(&id) {
+            return Ok(None);
+        }
+        let (event, depth) = (room.held(&id)?, depth_reached(room, &name)?);
         // Else a follower that shows nothing would have us cite each dummy event in turn.
-        let is_due = event.event_type() != "org.matrix.dummy_event"
-            && room.event_at(newest)?.depth() >= event.depth();
-        harmless_among(room, Vec::from_iter(is_due.then_some(id)))
+        Ok(depth
+            .filter(|it| *it >= event.depth() && event.event_type() != "org.matrix.dummy_event"))
     };
-    cite(matrix, room, room.run(Priority::Bulk, choose).await?).await
+    let Some(depth) = room.run(Priority::Bulk, look).await? else { return Ok(()) };
+    renew_before_merge(&matrix.author, room, id).await?;
+    let harmless = room.run(Priority::Bulk, move |room| harmless_among(room, vec![id])).await?;
+    cite(matrix, room, harmless, Some(depth)).await
 }
 
-/// Sends a dummy event that cites these, if there are any.
+/// How deep a follower has built. What waits behind a gap counts only if no demotion is in that gap, since
+/// the follower's merge would undo what the demoted user has done there.
+fn depth_reached(room: &mut LiveRoom, name: &ServerName) -> Result<Option<u64>, JobError> {
+    let is_theirs = |it: &_| server_of(room.sender_at(*it)) == Some(name);
+    let newest = room.end().back(LOOK_BACK).until(room.end()).rev().find(is_theirs);
+    let resolved = newest.map(|it| room.event_at(it)).transpose()?.map(|it| it.depth());
+    let mut deepest = resolved;
+    for id in Vec::from_iter(room.waiting()) {
+        let event = room.held(&id)?;
+        deepest = deepest.max((*name == *event.origin()).then(|| event.depth()));
+        if !demotions_among(room, vec![event])?.is_empty() {
+            return Ok(resolved);
+        }
+    }
+    Ok(if hidden_demotions::may_remain(room, name)? { resolved } else { deepest })
+}
+
+/// Sends a dummy event that cites these, if there are any, and that is deeper than `depth`.
 pub(crate) async fn cite(
     matrix: &Matrix,
     room: &RoomHandle,
     ids: Vec<EventId>,
+    depth: Option<u64>,
 ) -> Result<(), JobError> {
     if ids.is_empty() {
         return Ok(());
     }
-    matrix.author.merge(room, ids.clone()).await?;
+    matrix.author.merge(room, ids.clone(), depth).await?;
     let note = move |room: &mut LiveRoom| {
         room.slot::<Cited>().0.0.extend(ids);
         Ok(())

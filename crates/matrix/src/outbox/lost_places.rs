@@ -2,6 +2,7 @@
 //! a move takes them. The follower's forward extremities show which of our events it has.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_node::rooms::has_unmet_servers;
@@ -9,9 +10,11 @@ use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 
+use super::checking::finding_in;
+use super::owed::Finding;
 use super::send_transaction;
 use crate::remote_state::is_passing;
-use crate::roster::{Follower, Share, note_taken, roster, store_follower};
+use crate::roster::{Follower, LOOK_BACK, Share, note_taken, roster, store_follower};
 use crate::{RemoteHistory, fetch_missing};
 
 /// The position of this server's first event, or how far the log has none.
@@ -27,7 +30,7 @@ pub(crate) fn guess_place(
 ) -> Result<Follower, JobError> {
     let may_have_lost = !room.context.losses.all().is_empty() || has_unmet_servers(room)?;
     let later = (after + 1).until(room.end());
-    let is_guessed = known < after && first_own(room) <= after
+    let is_guessed = known < after && (may_have_lost || first_own(room) <= after)
         || may_have_lost && !maybe_taken(room, name, later)?.is_empty();
     Ok(Follower { is_guessed, ..Follower::new(Share::OwnEvents, room.id_at(after)) })
 }
@@ -76,33 +79,64 @@ pub(super) async fn correct_place(
         answer => answer.unwrap_or_default().0,
     };
     fetch_missing(matrix.clone(), room.clone(), holder.clone(), tips.clone()).await;
-    let name = holder.clone();
-    room.run(Priority::Bulk, move |room| rewind(room, &name, &tips)).await.map(|()| true)
+    let (name, shown) = (holder.clone(), last_shown(history).await?);
+    room.run(Priority::Bulk, move |room| rewind(room, &name, &tips, shown)).await.map(|()| true)
+}
+
+/// An event that a follower shows, sought at doubling distances from its guessed place. A witness without a user
+/// is told no forward extremities, and would else send all that has come since the follower's last event.
+async fn last_shown(history: RemoteHistory<'_>) -> Result<Option<EventId>, JobError> {
+    let name = history.holder.clone();
+    let choose = move |room: &mut LiveRoom| {
+        let after = roster(room)?.followers.get(&name).map(|it| it.after);
+        let Some(guess) = after.and_then(|id| room.position(&id)) else { return Ok(Vec::new()) };
+        let distances = successors(Some(0), |it| Some(2 * it + LOOK_BACK));
+        let distances = distances.take_while(|it| *it < guess.index());
+        Ok(distances.map(|it| room.id_at(guess.back(it))).collect())
+    };
+    for id in history.room.run(Priority::Bulk, choose).await? {
+        if finding_in(history.event(id).await, id, false) == Some(Finding::Shown) {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
 }
 
 /// Puts the place before our oldest event that lies behind neither the `tips` nor an event of the follower's.
-/// Our events descend from one another, so the search ends at the first that it has. Members' events
-/// count from the guessed place on.
-fn rewind(room: &mut LiveRoom, name: &ServerName, tips: &[EventId]) -> Result<(), JobError> {
+/// Our events descend from one another, so that search ends at the first that it has. Members' events
+/// count from the one that it has `shown` on.
+fn rewind(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    tips: &[EventId],
+    shown: Option<EventId>,
+) -> Result<(), JobError> {
     let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(()) };
     let (first, guess) = (first_own(room), room.position(&follower.after));
+    let shown = shown.and_then(|id| room.position(&id)).unwrap_or(Position::FIRST);
     let mut reached = BTreeSet::from_iter(tips.iter().filter_map(|id| room.position(id)));
-    let (mut after, mut lacking) = (follower.after, Vec::new());
-    for position in first.min(guess.unwrap_or(first)).until(room.end()).rev() {
+    let (mut oldest, mut lacking, mut has_own) = (room.end(), Vec::new(), false);
+    for position in first.min(shown).until(room.end()).rev() {
+        if has_own && position <= shown {
+            break;
+        }
         let origin = server_of(room.sender_at(position));
         let is_there = reached.remove(&position) || origin == Some(name);
         reached.extend(room.prev_events_at(position).filter(|_| is_there));
-        lacking.extend((Some(position) > guess && !is_there).then_some(position));
-        if Some(position) <= guess && origin == Some(&room.context.settings.name) {
-            if is_there {
-                break;
-            }
-            after = room.id_at(position.back(1));
+        lacking.extend((position > shown && !is_there).then_some(position));
+        if Some(position) <= guess && !has_own && origin == Some(&room.context.settings.name) {
+            (has_own, oldest) = (is_there, if is_there { oldest } else { position });
         }
     }
-    maybe_taken(room, name, lacking.into_iter())?
-        .into_iter()
-        .try_for_each(|id| note_taken(room, id))?;
+    for id in maybe_taken(room, name, lacking.into_iter().rev())? {
+        let position = room.position(&id).unwrap_or(oldest);
+        // An old branch that we have left aside could reset the follower's state.
+        if Some(position) > guess || room.present().has_merged(&id)? {
+            oldest = oldest.min(position);
+            note_taken(room, id)?;
+        }
+    }
+    let after = if Some(oldest) <= guess { room.id_at(oldest.back(1)) } else { follower.after };
     store_follower(room, name, Follower { after, is_guessed: false, ..follower })
 }
 

@@ -114,12 +114,21 @@ pub fn undelivered(room: &mut LiveRoom) -> Result<Vec<(ServerName, usize, usize)
     })
 }
 
-/// The events that some follower has yet to be sent, or to show.
-pub fn owed_to_followers(room: &mut LiveRoom) -> Result<BTreeSet<EventId>, JobError> {
+/// The events that some follower has yet to be sent, or to show, but for those that were given up.
+pub(crate) fn still_being_sent(room: &mut LiveRoom) -> Result<BTreeSet<EventId>, JobError> {
     let mut ids = BTreeSet::new();
     for (name, follower) in roster(room)?.followers.clone() {
         ids.extend(with_lists(room, |lists, _| Ok(Vec::from_iter(lists.of(&name).open())))?);
         ids.extend(unread(room, &name, follower)?.into_iter().map(|it| room.id_at(it)));
+    }
+    Ok(ids)
+}
+
+/// The same with those that were given up.
+pub fn owed_to_followers(room: &mut LiveRoom) -> Result<BTreeSet<EventId>, JobError> {
+    let mut ids = BTreeSet::new();
+    for name in Vec::from_iter(roster(room)?.followers.keys().cloned()) {
+        ids.extend(unshown(room, &name)?.into_iter().map(|it| room.id_at(it)));
     }
     Ok(ids)
 }
@@ -349,7 +358,9 @@ fn is_to_be_sent(
     position: Position,
 ) -> Result<bool, JobError> {
     let id = room.id_at(position);
-    if !is_due(room, name, follower, position)?
+    let may_be_taken = Some(position) <= roster(room)?.last_forgotten;
+    let share = if may_be_taken { Share::Everything } else { follower.share };
+    if !is_due(room, name, Follower { share, ..follower }, position)?
         || follower.is_rewound && room.log_mut().get(PASSED_TABLE, id.as_bytes())?.is_some()
         || room.present().check_acl(name).is_err()
     {

@@ -7,12 +7,12 @@
 //! nothing else would merge those.
 
 use rand::Rng;
-use roomstate_event::{EventId, MAX_PREV_EVENTS};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Template};
 use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
 use super::signer::Signer;
-use super::{Author, uncertified};
+use super::{Author, draft_of, uncertified};
 use crate::policy_server::Need;
 use crate::rooms::idle;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -31,8 +31,14 @@ impl Author {
         }
     }
 
-    /// Sends a dummy event that has some of these forward extremities among its parents.
-    pub async fn merge(&self, room: &RoomHandle, mut heads: Vec<EventId>) -> Result<(), JobError> {
+    /// Sends a dummy event that has some of these forward extremities among its parents. It is also
+    /// deeper than `depth`.
+    pub async fn merge(
+        &self,
+        room: &RoomHandle,
+        mut heads: Vec<EventId>,
+        depth: Option<u64>,
+    ) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         until_allowed(room).await?;
         heads.truncate(MAX_PREV_EVENTS / 2);
@@ -46,7 +52,13 @@ impl Author {
             parents.dedup();
             room.require_merged(&parents, key.server().into())?;
             let senders = room.present().dummy_senders()?;
-            let unsigned = room.present().draft_dummy(senders, parents)?;
+            let mut unsigned = room.present().draft_dummy(senders, parents)?;
+            if depth >= Some(unsigned.depth()) {
+                let deeper =
+                    draft_of(&unsigned).on(room.room_id(), unsigned.prev_events().into(), depth);
+                let deeper = Template { auth_events: unsigned.auth_events().into(), ..deeper };
+                unsigned = deeper.build_for_sending(room.version())?;
+            }
             signer.admit(room, unsigned).map(drop)
         };
         self.run_signing(room, (Priority::Live, true), Need::Optional, merge).await

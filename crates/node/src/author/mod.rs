@@ -18,8 +18,7 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
-use self::overtaken::would_undo;
-pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, supersedes};
+pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, supersedes, would_undo};
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 use self::retries::Refusals;
 pub use self::retries::{Transaction, Turns};

@@ -25,7 +25,7 @@ pub(crate) const SUPERSEDED: &str =
     "that entry has changed while the request was on its way, and it would undo that change";
 
 /// Whether a state event that `planned` could have descended from would be lost.
-pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+pub(crate) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
     let (last_parent, entry) = (last_parent_of(room, planned), merged_entry(room, planned)?);
     Ok(gives_way_to(room, planned, entry)?
         || forbids_later(room, planned, last_parent)?

@@ -29,6 +29,7 @@ use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::old_parents::{MAX_NEW_CONFLICT, require_no_reset};
 use super::publishing::Application;
 use super::{Feeds, packing};
 use crate::author::Transaction;
@@ -37,14 +38,14 @@ use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
 use crate::policy::RoomPolicy;
 use crate::proving::Reader;
-use crate::rooms::{Access, Delivery, banned_users, limiting_removals, precede_first_loss};
+use crate::rooms::{
+    Access, Delivery, banned_users, limiting_removals, precede_first_loss, until_current,
+};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// Roughly what it takes to check one signature, or to read 8 KiB of events.
 const CHECK_COST: Duration = Duration::from_micros(100);
-/// The most entries in which a member's heads may differ, if it makes us resolve them.
-const MAX_NEW_CONFLICT: usize = 1 << 15;
 /// Without this header nginx would hold a stream back.
 pub(super) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
@@ -419,6 +420,9 @@ pub(super) async fn deliver(
     let mut cited = Vec::from_iter(verified.iter().flat_map(|it| it.prev_events()).copied());
     cited.retain(|id| verified.iter().all(|event| event.id() != *id));
     until_resolved(&room, cited).await?;
+    if verified.len() > committed {
+        until_current(&room).await;
+    }
 
     let mut events = Vec::from_iter(verified.iter().map(|event| Pdu::clone(event)));
     let receipt = errors::detached(async move {
@@ -495,7 +499,8 @@ fn check_now(room: &mut LiveRoom, event: &Pdu, is_committed: bool) -> Result<(),
     if is_committed && room.present().is_in_room(event.origin())? {
         return Ok(());
     }
-    room.present().check(event)
+    room.present().check(event)?;
+    require_no_reset(room, event)
 }
 
 fn admit_one(

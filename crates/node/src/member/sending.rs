@@ -11,11 +11,11 @@ use tokio::time::timeout;
 use super::outgoing::Outgoing;
 use super::progress::OUTBOX;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies, transactions};
-use crate::Draft;
 use crate::author::retries::{self, Transaction};
 use crate::author::{Planner, SUPERSEDED, can_be_superseded, sign_alone};
 use crate::policy_server::{MAX_SIGNINGS, Need, OUTPACED};
-use crate::rooms::membership_of;
+use crate::rooms::{cite_renewed, membership_of};
+use crate::{Condition, Draft};
 
 const MEMBER: &str = "m.room.member";
 /// The most events that may be on their way. They all fit in one delivery.
@@ -233,13 +233,16 @@ impl Member {
         {
             return Ok((Made::InForce(in_force), view));
         }
-        let auth_events = match check_with(&sketch, &self.create, &entries) {
+        let mut auth_events = match check_with(&sketch, &self.create, &entries) {
             Ok(auth_events) => auth_events,
             Err(_) if Box::pin(self.lacks_senders_join(&sketch, &entries)).await? => {
                 return Err(MemberError::LacksOwnEvent);
             }
             Err(rule) => return Err(MemberError::Forbidden(rule.to_string())),
         };
+        if let Condition::Renews { ban, stands: false } = draft.condition {
+            cite_renewed(&Box::pin(self.any_event(ban)).await?, &entries, &mut auth_events);
+        }
 
         let parents = Box::pin(self.parents_for(&view, &entries, unmerged_join)).await?;
         let depth = view.beyond_heads().next_back().map(Pdu::depth).max(Some(view.progress.depth));

@@ -114,8 +114,8 @@ pub(super) async fn was_dropped(
 /// The entry as `sender` sends it again, in place of the `present` one. A setting that has come without its content cannot be.
 pub(super) fn renewal_of(entry: &Pdu, present: Option<&Pdu>, sender: &str) -> Option<Draft> {
     // Nobody can lift a ban that has been dropped, and its user must not put the new one off by changing its name.
-    let condition = match is_ban(entry) && !present.is_some_and(is_ban) {
-        true => Condition::RulesAlone,
+    let condition = match is_ban(entry) {
+        true => Condition::Renews { ban: entry.id(), stands: present.is_some_and(is_ban) },
         false => Condition::InPlaceOf(present.map(Pdu::id)),
     };
     let draft = Draft { sender: sender.into(), condition, ..draft_of(entry) };
@@ -134,6 +134,6 @@ pub(super) fn key_of(event: &Pdu) -> Key {
     (event.event_type().into(), event.state_key().unwrap_or_default().into())
 }
 
-fn is_ban(event: &Pdu) -> bool {
+pub(super) fn is_ban(event: &Pdu) -> bool {
     event.event_type() == MEMBER && membership_of(event).as_deref() == Some("ban")
 }

@@ -8,6 +8,7 @@
 //! place where they still stand is stored before it. From that row the work goes on after a crash. Nothing
 //! counts the progress: an entry that has been renewed needs no renewal.
 
+mod before_merge;
 mod choice;
 mod unconfirmed;
 mod view;
@@ -24,6 +25,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
+pub use self::before_merge::renew_before_merge;
 use self::choice::{MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
 use self::unconfirmed::Unconfirmed;
 use self::view::{Key, LEVELS, RoomView, Snapshot};

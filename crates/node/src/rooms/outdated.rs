@@ -33,6 +33,8 @@ pub enum Act<'a> {
     Send(&'a Draft),
     /// Saving any event that this server has signed, be it a dummy event or one that the operator forces.
     SaveOwn(&'a Draft),
+    /// Acknowledging a member's new event, which no other server has until then.
+    TakeFromMember(&'a Draft),
     /// Giving the parents for another server's event.
     OfferParents,
     /// Saying whether a user is joined, for a join of a restricted room.
@@ -76,7 +78,7 @@ impl Act<'_> {
         use Doubt::*;
         match self {
             Self::OfferParents => &[DemotionWaits],
-            Self::SaveOwn(_) => &[ChosenIsAhead, DemotionWaits],
+            Self::SaveOwn(_) | Self::TakeFromMember(_) => &[ChosenIsAhead, DemotionWaits],
             Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, Refused],
             Self::VouchFor(_) => &[
                 RemovalWaits,
@@ -255,7 +257,7 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
         }
         Doubt::UserMayBeOut => match act {
             Act::VouchFor(user) => may_be_out(room, user)?.then(lacks_events),
-            Act::Send(_) | Act::SaveOwn(_) | Act::OfferParents => None,
+            Act::Send(_) | Act::SaveOwn(_) | Act::TakeFromMember(_) | Act::OfferParents => None,
         },
     })
 }
@@ -269,7 +271,7 @@ fn waiting_demotion(
         return Ok(None);
     };
     let mut signers = demotions::signers(room)?;
-    if let Act::Send(draft) | Act::SaveOwn(draft) = act {
+    if let Act::Send(draft) | Act::SaveOwn(draft) | Act::TakeFromMember(draft) = act {
         for signer in &signers {
             if demotions::is_aimed_at(room, draft, signer)? {
                 return Ok(None);

@@ -28,6 +28,8 @@ enum Holders {
     Former(Removals),
     /// The servers with a joined user, where no resident is known, as after a move. They are owed only our own events.
     Unmet,
+    /// The residents and the joined replicas of a server without a user, which owes them what members have handed to it.
+    OfTaken(HashSet<EventId>),
 }
 
 impl Syncing {
@@ -59,6 +61,28 @@ impl Syncing {
         }
         let former = removals.keys().cloned().collect();
         Ok(self.unshown_by(room, former, Holders::Former(removals)).await?.unwrap_or_default())
+    }
+
+    /// The same for the events that a witness without a user has `taken` from members. Residents need show it nothing, so a
+    /// replica counts that has a user, and thus guards those events itself.
+    pub async fn undelivered_of_members(
+        &self,
+        room: &RoomHandle,
+        taken: HashSet<EventId>,
+    ) -> Result<Vec<EventId>, JobError> {
+        let list = |room: &mut LiveRoom| {
+            let (context, state) = (room.context.clone(), newest_state(room)?);
+            let mut names = room.known_residents()?.names.clone();
+            names
+                .retain(|it| room.has_joined_member(state, it) || !room.present().has_had_user(it));
+            if names.is_empty() || room.has_joined_member(state, &context.settings.name) {
+                return Ok(BTreeSet::new());
+            }
+            let replicas = context.settings.replica_names().into_iter();
+            Ok(replicas.filter(|it| room.has_joined_member(state, it)).chain(names).collect())
+        };
+        let names = room.run_admitted(Priority::Live, list).await?;
+        Ok(self.unshown_by(room, names, Holders::OfTaken(taken)).await?.unwrap_or_default())
     }
 
     /// What these servers are owed and have not shown to have, or `None` if none of them holds the room.
@@ -147,8 +171,9 @@ async fn own_events_beyond(
 ) -> Result<Vec<EventId>, JobError> {
     let ends = match kind {
         Holders::Former(removals) => Some(Vec::from_iter(removals.values().flatten().copied())),
-        Holders::Residents | Holders::Unmet => None,
+        Holders::Residents | Holders::Unmet | Holders::OfTaken(_) => None,
     };
+    let taken = if let Holders::OfTaken(taken) = kind { Some(taken.clone()) } else { None };
     let is_unmet = matches!(kind, Holders::Unmet);
     let residents = HashSet::<_>::from_iter(residents.iter().map(ServerName::to_string));
     let mut shown = shown.to_vec();
@@ -164,6 +189,12 @@ async fn own_events_beyond(
             Vec::from_iter(events.into_iter().map(|it| room.id_at(it)))
         };
         shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
+        if let Some(taken) = taken {
+            return Ok(made_by(&shown, &|_| true)
+                .into_iter()
+                .filter(|it| taken.contains(it))
+                .collect());
+        }
         // A member, or a server that has left, may have deleted the room because we have its events.
         // A replica guards its own, and residents need show nothing to one that has no user.
         let (own, replicas) = (&room.context.settings.name, room.context.settings.replica_names());

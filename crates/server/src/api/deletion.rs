@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{follower_names, owed_to_followers};
+use roomstate_node::join::resident::MatrixRelay;
 use roomstate_node::rooms::close_for_deletion;
 use roomstate_node::{Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
@@ -89,9 +90,13 @@ async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), Mat
     let (began, timers) = (Instant::now(), Timers::DEFAULT.replicas);
     loop {
         let followers = room.run_admitted(Priority::Live, follower_names).await?;
+        let matrix = server.matrix.clone();
+        let taken = room.run_admitted(Priority::Live, move |room| matrix.taken(room)).await?;
         let to_residents = server.sync.undelivered(room, followers).await?;
+        let of_members =
+            server.sync.undelivered_of_members(room, taken.into_iter().collect()).await?;
         let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
-        owed.extend(to_residents);
+        owed.extend(to_residents.into_iter().chain(of_members));
         if owed.is_empty() {
             return Ok(());
         } else if began.elapsed() >= timers.deletion_patience {

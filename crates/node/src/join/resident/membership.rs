@@ -28,6 +28,9 @@ pub trait MatrixRelay: Send + Sync {
     /// Notes such an event, in the job that inserts it.
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError>;
 
+    /// The newest events of which that was noted.
+    fn taken(&self, room: &mut LiveRoom) -> Result<Vec<EventId>, JobError>;
+
     /// Says that the noted events are durable, and may be sent.
     fn pass_on(&self, room: &RoomHandle);
 }

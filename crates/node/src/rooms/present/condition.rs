@@ -6,7 +6,7 @@ use roomstate_room::Reach;
 
 use super::acl;
 use crate::rooms::levels::Levels;
-use crate::rooms::membership_of;
+use crate::rooms::{membership_of, restricts};
 
 pub(crate) const ACL: &str = "m.room.server_acl";
 const MEMBER: &str = "m.room.member";
@@ -32,6 +32,13 @@ pub enum Condition {
     PowerToRedact,
     /// A state event that was chosen in view of this entry under its key, and must replace no other.
     InPlaceOf(Option<EventId>),
+    /// A ban that is sent again, and that [cites](cite_renewed) the first one.
+    Renews {
+        /// The first ban.
+        ban: EventId,
+        /// Whether that was in force when this was chosen. It must then replace no other entry.
+        stands: bool,
+    },
 }
 
 /// Why this server does not make an event that the rules allow.
@@ -71,23 +78,39 @@ impl Condition {
         let target = event.state_key().unwrap_or_default();
         let membership = entry(cited, MEMBER, target).and_then(membership_of);
         let levels = Levels { levels: entry(cited, POWER_LEVELS, ""), create };
+        let require_replacing = |id| {
+            let replaced = entry(cited, event.event_type(), target).map(Pdu::id);
+            (replaced == id).then_some(()).ok_or(Unwanted::Outdated)
+        };
         let reason = match (self, membership.as_deref()) {
-            (Self::RulesAlone | Self::Join | Self::Leave, _)
+            (
+                Self::RulesAlone | Self::Join | Self::Leave | Self::Renews { stands: false, .. },
+                _,
+            )
             | (Self::WhileJoined, Some("join"))
             | (Self::Kick, Some("join" | "invite" | "knock"))
             | (Self::Unban, Some("ban")) => return Ok(()),
             (Self::PowerToRedact, _) if levels.reach(event.sender()) == Reach::Anybody => {
                 return Ok(());
             }
-            (Self::InPlaceOf(id), _) => {
-                let replaced = entry(cited, event.event_type(), target).map(Pdu::id);
-                return (replaced == id).then_some(()).ok_or(Unwanted::Outdated);
-            }
+            (Self::InPlaceOf(id), _) => return require_replacing(id),
+            (Self::Renews { ban, .. }, _) => return require_replacing(Some(ban)),
             (Self::WhileJoined | Self::Kick, _) => format!("{target} is not in the room"),
             (Self::Unban, _) => format!("{target} is not banned"),
             (Self::PowerToRedact, _) => "you may not redact other users' events".into(),
         };
         Err(Unwanted::Forbidden(reason))
+    }
+}
+
+/// Puts a `ban` among the `auth_events` of its renewal, in place of its user's entry among those `cited`, which a state
+/// reset may have left there. Of two bans that are in conflict, the one with less power wins unless the other cites it.
+/// So does a kick, which therefore stays unless the ban has replaced it.
+pub(crate) fn cite_renewed(ban: &Pdu, cited: &[Pdu], auth_events: &mut Vec<EventId>) {
+    let entry = entry(cited, MEMBER, ban.state_key().unwrap_or_default());
+    if entry.is_none_or(|it| !restricts(it) || ban.auth_events().contains(&it.id())) {
+        auth_events.retain(|id| Some(*id) != entry.map(Pdu::id));
+        auth_events.push(ban.id());
     }
 }
 
@@ -172,6 +195,24 @@ mod tests {
                 }
             });
             assert_eq!(verdicts.join(" "), expected, "{condition:?}");
+        }
+    }
+
+    #[test]
+    fn a_renewal_cites_its_ban_in_place_of_any_entry_but_a_removal_that_the_ban_does_not_cite() {
+        let by_admin = |it| built(Template { sender: ADMIN.into(), ..membership(USER, it) });
+        let (join, kick) = (built(membership(USER, "join")), by_admin("leave"));
+        for (entry, is_replaced, cites_ban) in [
+            (None, false, true),
+            (Some(&join), false, true),
+            (Some(&kick), true, true),
+            (Some(&kick), false, false),
+        ] {
+            let auth_events = Vec::from_iter(is_replaced.then(|| kick.id()));
+            let ban = built(Template { auth_events, ..crate::rooms::test_room::ban(USER) });
+            let mut ids = Vec::from_iter(entry.map(Pdu::id));
+            cite_renewed(&ban, &Vec::from_iter(entry.cloned()), &mut ids);
+            assert_eq!(ids, [if cites_ban { ban.id() } else { kick.id() }]);
         }
     }
 

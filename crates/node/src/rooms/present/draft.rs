@@ -4,7 +4,7 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, json, server_of};
 use roomstate_federation::{now, now_ms};
 use roomstate_room::{Position, StateId, is_restriction};
 
-use super::condition::{Condition, Unwanted, require_harmless};
+use super::condition::{Condition, Unwanted, cite_renewed, require_harmless};
 use super::{Joiner, Present, held};
 use crate::JobError;
 use crate::rooms::levels::Levels;
@@ -108,7 +108,7 @@ impl Present<'_> {
         }
         match condition {
             Condition::RulesAlone => {}
-            Condition::InPlaceOf(_) => {
+            Condition::InPlaceOf(_) | Condition::Renews { .. } => {
                 let entry =
                     self.entry_in_force(event.event_type(), event.state_key().unwrap_or_default())?;
                 condition.require(
@@ -249,9 +249,15 @@ impl Present<'_> {
         for parent in &prev_events {
             depth = depth.max(Some(held(self.room, parent)?.depth()));
         }
+        let condition = draft.condition;
         let mut template = draft.on(self.room.room_id(), prev_events, depth);
         let version = self.room.version();
         template.auth_events = self.room.auth_events_for(state, &template.build(version)?);
+        if let Condition::Renews { ban, .. } = condition {
+            let cited = template.auth_events.iter().map(|id| held(self.room, id));
+            let cited = cited.collect::<Result<Vec<_>, _>>()?;
+            cite_renewed(&held(self.room, &ban)?, &cited, &mut template.auth_events);
+        }
         Ok((template.build_for_sending(version)?, state))
     }
 }

@@ -1,0 +1,32 @@
+//! A member's event on the parents from before a gap. Like a resident's own, it can lift a ban that lies in that gap.
+
+use roomstate_event::Pdu;
+
+use crate::author::{draft_of, would_undo};
+use crate::rooms::{Act, require_current};
+use crate::{JobError, LiveRoom};
+
+/// The most entries in which a member's heads may differ, if it makes us resolve them.
+pub(super) const MAX_NEW_CONFLICT: usize = 1 << 15;
+
+/// Whether an event has been put off since the room was loaded.
+#[derive(Default)]
+struct HasPutOff(bool);
+
+/// Puts a new event off while the room's present is known to be old. Its member offers it until the gap is filled or
+/// crossed, and then it is refused if it would undo what has come.
+pub(super) fn require_no_reset(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
+    let current = require_current(room, Act::TakeFromMember(&draft_of(event)));
+    room.slot::<HasPutOff>().0.0 |= current.is_err();
+    current?;
+    let has_had_gap = room.slot::<HasPutOff>().0.0 || room.first_assumed().is_some();
+    // The door refuses an event whose past is lacking, and charges for a large merge.
+    if !has_had_gap || event.prev_events().iter().any(|id| room.position(id).is_none()) {
+        return Ok(());
+    }
+    let heads = [&room.present().parents()?, event.prev_events()].concat();
+    match !room.is_merge_above(&heads, MAX_NEW_CONFLICT)? && would_undo(room, event)? {
+        true => Err(JobError::forbidden("it would undo changes that your server has not seen yet")),
+        false => Ok(()),
+    }
+}
