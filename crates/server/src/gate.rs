@@ -23,6 +23,9 @@ use crate::Server;
 const CATCHING_UP: &str = "this server is catching up with the room";
 const MAY_HAVE_LOST: &str =
     "this server may have lost that: see `roomstate status`, and `roomstate accept-loss`";
+const MAY_BE_ELSEWHERE: &str =
+    "replicas that this server has been cut off from may have that: see `roomstate status`";
+const CLIENTS: &str = "/_matrix/client/";
 const ROOM: &str = "/_roomstate/v1/rooms/{room_id}";
 
 /// The routes below [`ROOM`] by which a room catches up, and lets others do so. Their 404 says only
@@ -77,7 +80,7 @@ pub(crate) async fn guard(
     let mut parameters = path.iter().flatten();
     let room_id = parameters.find(|(name, _)| *name == "room_id").map(|(_, id)| RoomId::from(id));
     if let Some((room_id, clients)) = room_id.as_ref().zip(server.client_api.get())
-        && route.as_str().starts_with("/_matrix/client/")
+        && route.as_str().starts_with(CLIENTS)
         && !clients.is_from_user_in(&request, room_id).await
     {
         return guard_stranger(&server, next.run(request).await);
@@ -114,12 +117,24 @@ pub(crate) async fn guard(
         route.as_str().ends_with("{event_id}")
             && server.losses().all().iter().any(|it| it.is_replaced_by_import())
     };
+    if is_denial && may_be_at_other_replicas(&server, room_id.as_ref(), route.as_str()) {
+        return Err(errors::unavailable(MAY_BE_ELSEWHERE));
+    }
     match is_denial
         && (may_have_lost(&server, room_id.as_ref(), is_about_join) || may_have_been_parked())
     {
         true => Err(errors::unavailable(MAY_HAVE_LOST)),
         false => Ok(response),
     }
+}
+
+/// Whether a 404 may be about an event or a room that other replicas have acknowledged among themselves.
+/// A client's other 404s in a room that is here are about its present, which is served meanwhile.
+fn may_be_at_other_replicas(server: &Server, room_id: Option<&RoomId>, route: &str) -> bool {
+    let is_about_room = |id: &RoomId| !route.starts_with(CLIENTS) || !server.directory.knows(id);
+    server.replicas().may_lack_events()
+        && room_id.is_none_or(|id| server.members.in_charge(id).is_none())
+        && (route.contains("{event_id}") || room_id.is_some_and(is_about_room))
 }
 
 /// A write is refused as it would be for want of a copy.
@@ -136,6 +151,9 @@ fn require_in_sync(server: &Server, method: &Method) -> Result<(), MatrixError> 
 /// have taken its join, so it is then denied none.
 fn guard_stranger(server: &Server, response: Response) -> Result<Response, MatrixError> {
     let is_denial = matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::NOT_FOUND);
+    if is_denial && server.replicas().may_lack_events() {
+        return Err(errors::unavailable(MAY_BE_ELSEWHERE));
+    }
     match is_denial
         && (!server.losses().outstanding().is_empty() || may_have_lost(server, None, false))
     {

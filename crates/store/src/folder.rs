@@ -19,13 +19,14 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use roomstate_event::{RoomId, ServerName};
 use sha2::{Digest, Sha256};
 
 use crate::files::{self, remove_if_there};
-use crate::{checksum, lock};
+use crate::{BootNote, checksum, lock};
 
 /// Among a folder's notes: its server's name, and its path.
 const OWNER_NOTE: &str = "owner";
@@ -42,6 +43,7 @@ pub struct Folder {
     path: PathBuf,
     /// Outside the folder, where each `.count` file has a twin.
     age_notes: Option<PathBuf>,
+    boot_note: Arc<BootNote>,
 }
 
 impl Folder {
@@ -49,7 +51,8 @@ impl Folder {
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         files::create_private_folder(path)?;
         files::create_private_folder(&path.join("rooms"))?;
-        let folder = Self { path: path.into(), age_notes: None };
+        let boot_note = BootNote::new(path)?.into();
+        let folder = Self { path: path.into(), age_notes: None, boot_note };
         files::create_private_folder(&folder.place_of_notes()).map(|()| folder)
     }
 
@@ -125,6 +128,11 @@ impl Folder {
     /// Where a copy of the folder's own signing key outlasts it.
     pub fn noted_signing_key(&self) -> Option<PathBuf> {
         Some(self.age_notes.as_ref()?.join("signing.key"))
+    }
+
+    /// Where the folder's age is noted in the machine's memory.
+    pub fn boot_note(&self) -> &Arc<BootNote> {
+        &self.boot_note
     }
 
     /// Whether the folder's age is noted outside it.
@@ -333,6 +341,6 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     files::sync_folder_of(path)
 }
 
-fn short_hash(text: &str) -> String {
+pub(crate) fn short_hash(text: &str) -> String {
     Sha256::digest(text)[..16].iter().map(|it| format!("{it:02x}")).collect()
 }

@@ -8,6 +8,7 @@
 //! reads a file of events into a room.
 
 mod age;
+mod boot_note;
 mod checksum;
 mod commit_count;
 pub mod copied;
@@ -38,6 +39,7 @@ mod store;
 mod syncing;
 pub mod transactions;
 
+pub use boot_note::BootNote;
 pub use checksum::is_damage;
 pub use copies_of_folder::outdate_other_copies;
 pub use database::Database;

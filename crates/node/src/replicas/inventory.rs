@@ -63,6 +63,9 @@ struct Page {
     version: u64,
     /// Whether the answering server's own list is known to be complete.
     is_complete: bool,
+    /// For a replica, whether the answering server [has an intact disk](Replicas::has_intact_disk).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_intact_disk: bool,
     /// For a replica, whether the answering server has lost something that no replica has given back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_lost: bool,
@@ -106,6 +109,7 @@ pub(super) struct Driver {
     has_agreed: bool,
     /// Whether the note outside the folder names all replicas or none, if this run has decided that.
     are_noted: Option<bool>,
+    has_boot_note: bool,
     new_runs: watch::Receiver<()>,
 }
 
@@ -115,6 +119,7 @@ impl Driver {
             has_given_up: false,
             has_agreed: false,
             are_noted: None,
+            has_boot_note: false,
             new_runs: replicas.0.syncing.runs.watch(),
             replicas,
             requests: JoinSet::new(),
@@ -141,6 +146,7 @@ impl Driver {
             }
             self.end_losses().await;
             self.note_replicas().await;
+            self.begin_boot_note().await;
             let timeout = replicas.0.inventory.lock().poll_timeout();
             tokio::select! {
                 Some(Ok((name, result))) = self.requests.join_next() => {
@@ -195,6 +201,21 @@ impl Driver {
         if !is_open && self.are_noted.replace(know_all) != Some(know_all) {
             let names = if know_all { context.settings.replica_names() } else { Vec::new() };
             let _ = crate::blocking::spawn(move || context.folder.note_replicas(&names)).await;
+        }
+    }
+
+    /// Lets the next run tell that its disk is intact, once this one's is. Only with a spare replica does that matter.
+    async fn begin_boot_note(&mut self) {
+        let replicas = &self.replicas;
+        if !self.has_boot_note
+            && replicas.all().len() > 1
+            && (replicas.has_intact_disk() || super::watching::has_caught_up(replicas))
+        {
+            self.has_boot_note = true;
+            let (context, run) = (&replicas.0.context, replicas.0.syncing.runs.own);
+            let note = context.folder.boot_note().clone();
+            // A failure stops the server.
+            let _ = context.records.run(move |records| note.begin(records, run)).await;
         }
     }
 
@@ -339,7 +360,7 @@ pub(super) async fn ask_if_complete(
 
 impl Page {
     fn require_complete(&self) -> Result<(), ClientError> {
-        match self.is_complete {
+        match self.is_complete || self.has_intact_disk {
             true => Ok(()),
             false => Err(ClientError::BadResponse("it is catching up itself".into())),
         }
@@ -543,6 +564,7 @@ async fn serve_rooms(
         replicas.0.context.parked().map(|it| it.additions()).hash(&mut hasher);
         page.version = hasher.finish();
         page.has_lost = replicas.0.context.losses.may_lack_anything();
+        page.has_intact_disk = replicas.has_intact_disk();
         page.own_loss = generations.own_loss_for(&origin).await?;
         let theirs = view.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
         page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);

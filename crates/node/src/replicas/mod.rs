@@ -210,6 +210,9 @@ impl Replicas {
         let behind = rooms.matching(|it| it.summary().standing == Standing::Behind);
         names.extend(behind.iter().flat_map(|room| syncing.room(room).awaited()));
         self.0.in_sync.peek(|it| names.extend(it.awaited().cloned()));
+        if self.may_lack_events() {
+            self.0.in_sync.peek(|it| names.extend(it.silent(now().time).cloned()));
+        }
         names.extend(self.all().into_iter().map(|it| it.name).filter(|_| self.may_be_out()));
         names.into_iter().collect()
     }

@@ -16,6 +16,19 @@ impl Replicas {
         self.0.in_sync.peek(|it| it.may_be_out(now().time))
     }
 
+    /// Whether some replicas may have acknowledged events among themselves, so that none can be denied here.
+    pub fn may_lack_events(&self) -> bool {
+        self.0.in_sync.peek(|it| it.may_lack_events(now().time))
+    }
+
+    /// Whether this server has all that was acknowledged with its help, even if it has yet to hear its replicas.
+    pub(super) fn has_intact_disk(&self) -> bool {
+        let context = &self.0.context;
+        context.folder.boot_note().is_folder_as_left()
+            && context.losses.outstanding().is_empty()
+            && context.loss_of_rooms().is_none()
+    }
+
     /// Succeeds once this server has all that any replica had acknowledged before the call.
     pub async fn catch_up(&self) -> Result<(), JobError> {
         let began = now().time;
@@ -88,7 +101,7 @@ fn not_handed_over(cause: &str) -> JobError {
 pub(super) async fn keep_catching_up(replicas: Replicas) {
     while replicas.all().len() > 1 {
         sleep(Timers::DEFAULT.replicas.insisting).await;
-        if replicas.0.in_sync.peek(|it| it.has_returned())
+        if replicas.0.in_sync.peek(|it| it.has_returned(now().time))
             && let Err(error) = replicas.catch_up().await
         {
             tracing::debug!(%error, "cannot catch up after a silence yet");

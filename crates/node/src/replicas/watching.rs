@@ -41,7 +41,7 @@ pub(super) async fn keep_watching(replicas: Replicas) {
 }
 
 /// The rooms come first, because loading one can bring a loss to light.
-fn has_caught_up(replicas: &Replicas) -> bool {
+pub(super) fn has_caught_up(replicas: &Replicas) -> bool {
     let shared = &*replicas.0;
     *shared.are_heard.borrow()
         && shared

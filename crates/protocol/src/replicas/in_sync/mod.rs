@@ -24,6 +24,7 @@ pub struct InSync {
     replicas: BTreeMap<ServerName, Contact>,
     /// Whether enough replicas would be left for an acknowledgement.
     has_spare: bool,
+    copies: usize,
     silence: Duration,
     absence: Option<Absence>,
     /// Goes up whenever earlier answers no longer justify a step.
@@ -36,6 +37,8 @@ pub struct InSync {
     last_contact: Option<Time>,
     /// When an answer has last ended a silence in which this server may have been out, until it has caught up.
     returned_at: Option<Time>,
+    /// The same for a silence of so many that they may have acknowledged events among themselves.
+    reunited_at: Option<Time>,
 }
 
 /// What a server does about the one replica that is silent.
@@ -104,6 +107,8 @@ struct Contact {
     /// Its last request or answer, or else our start.
     seen_at: Time,
     answer: Option<Answer>,
+    /// When the newest request was made that it has answered, unless it was given up since.
+    answered_at: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -122,10 +127,13 @@ impl InSync {
         silence: Duration,
         stored: Option<Absence>,
     ) -> Self {
-        let contact = |name: &ServerName| (name.clone(), Contact { seen_at: now, answer: None });
+        let contact = |name: &ServerName| {
+            (name.clone(), Contact { seen_at: now, answer: None, answered_at: None })
+        };
         let mut new = Self {
             replicas: replicas.iter().map(contact).collect(),
             has_spare: (1..replicas.len()).contains(&copies),
+            copies,
             silence,
             absence: stored,
             epoch: 0,
@@ -134,6 +142,7 @@ impl InSync {
             in_touch_until: None,
             last_contact: None,
             returned_at: None,
+            reunited_at: None,
         };
         if !new.has_spare {
             new.step_back(Stage::Returning);
@@ -151,6 +160,11 @@ impl InSync {
         self.is_ready = true;
     }
 
+    /// Rule 8: notes that the disk is just as the last run has left it, so that it has forgotten no fence.
+    pub fn note_intact_disk(&mut self) {
+        self.has_heard_all = true;
+    }
+
     /// Rule 5: notes that the server has a known loss.
     pub fn note_loss(&mut self) {
         self.is_ready = false;
@@ -160,6 +174,8 @@ impl InSync {
     /// Notes that the operator has given up the replicas that do not answer.
     pub fn give_up(&mut self) {
         (self.has_heard_all, self.last_contact, self.returned_at) = (true, None, None);
+        self.reunited_at = None;
+        self.replicas.values_mut().for_each(|it| it.answered_at = None);
         self.absence.take_if(|it| it.stage == Stage::Returning);
     }
 
@@ -184,7 +200,12 @@ impl InSync {
         if self.is_alone(now) {
             self.returned_at = Some(now);
         }
+        if self.is_apart(now) && self.silent(now).any(|it| it == name) {
+            self.reunited_at = Some(now);
+        }
         self.last_contact = self.last_contact.max(Some(asked.at));
+        let contact = self.replicas.entry(name.clone());
+        contact.and_modify(|it| it.answered_at = it.answered_at.max(Some(asked.at)));
         self.follow(now, name, &view);
         let until = asked.at + self.silence;
         self.in_touch_until = self.in_touch_until.filter(|it| now < *it).map(|it| it.max(until));
@@ -205,14 +226,33 @@ impl InSync {
         self.returned_at.is_some() || self.is_alone(now)
     }
 
-    /// Whether it has to catch up for that, and has been answered again.
-    pub fn has_returned(&self) -> bool {
-        self.returned_at.is_some()
+    /// Rule 9: whether some replicas may have acknowledged events among themselves, which this server has not taken since.
+    pub fn may_lack_events(&self, now: Time) -> bool {
+        self.reunited_at.is_some() || self.is_apart(now)
+    }
+
+    /// The replicas that have stopped answering, and were not given up.
+    pub fn silent(&self, now: Time) -> impl Iterator<Item = &ServerName> {
+        let is_silent = move |at: Time| now >= at + self.silence;
+        self.replicas
+            .iter()
+            .filter(move |it| it.1.answered_at.is_some_and(is_silent))
+            .map(|it| it.0)
+    }
+
+    fn is_apart(&self, now: Time) -> bool {
+        self.has_spare && self.silent(now).count() > self.copies
+    }
+
+    /// Whether it has to catch up for either, and has been answered again.
+    pub fn has_returned(&self, now: Time) -> bool {
+        self.returned_at.is_some() || self.reunited_at.is_some() && !self.is_apart(now)
     }
 
     /// Notes that it has all that was acknowledged before this time.
     pub fn note_caught_up(&mut self, as_of: Time) {
         self.returned_at.take_if(|it| *it <= as_of);
+        self.reunited_at.take_if(|it| *it <= as_of);
     }
 
     /// How many replicas must hand over, for this server to have all that was acknowledged with `copies`.
