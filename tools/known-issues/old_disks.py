@@ -180,6 +180,7 @@ def room_outlasts_a_snapshot_from_before_the_upgrade():
     require(reply.status == 200, f"A is ready, and an event that it has acknowledged gets {reply}")
 
 
+@must_hold
 def original_of_a_copy_is_old_if_the_copy_is_upgraded():
     """A folder of 16bdcdfd is copied to a new disk, where this version acknowledges a message. A start on the original must not deny
     it. In the control the folder is upgraded before it is copied."""
@@ -192,6 +193,25 @@ def original_of_a_copy_is_old_if_the_copy_is_upgraded():
         CONTROL and server.start().stop()
         move_to(server, "new-disk")
         shutil.copytree(original, server.data)
+        said = server.start().say(room)
+        server.stop()
+        server.use_folder(original)
+        server.launch_until_alive()
+    server.gets_ready(5)
+    require((reply := server.event(room, said)).status in (200, 503), f"an acknowledged message gets {reply}")
+
+
+@must_hold
+def folder_from_before_a_move_is_old_on_default_settings():
+    """A server's rooms and its key are moved as events to another disk, where a message is acknowledged. A start on the old folder
+    must not deny it. In the control both folders name the same `age_notes`."""
+    server = on_defaults(Operated("A", flags=[f"--set=age_notes={FOLDER / 'notes'}"] * CONTROL))
+    with set_up():
+        room, original = server.start().create(), server.data
+        export, done = server.export_all()
+        server.stop()
+        require(done.returncode == server.import_all(export).returncode == 0, "the move fails")
+        shutil.copy(original / "signing.key", server.data)
         said = server.start().say(room)
         server.stop()
         server.use_folder(original)
@@ -254,4 +274,5 @@ run([old_import_waits_for_a_parked_event,
      deletion_outlasts_a_snapshot_from_before_the_upgrade,
      room_outlasts_a_snapshot_from_before_the_upgrade,
      unaware_notary_revives_no_retired_key,
+     folder_from_before_a_move_is_old_on_default_settings,
      original_of_a_copy_is_old_if_the_copy_is_upgraded], seconds=200)

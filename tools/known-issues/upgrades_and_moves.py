@@ -262,28 +262,59 @@ def folder_from_before_a_move_is_old_after_an_early_start():
         require(server.membership(room, user) == "ban", "the old folder passes for current, and lacks an acknowledged ban")
 
 
+@set_up()
+def restore_a_deleted_room_and_upgrade(pause_s):
+    """Under the earlier version, a room is deleted on both replicas. With B off the list, A is restored from before that, and people talk
+    in the room again. Both are upgraded, and B is put back on the list. In the control A is upgraded before its restore."""
+    servers = a, b = running_replicas(Versioned, "AB")
+    require_alike(servers, room := a.create(), a.say(room))
+    time.sleep(pause_s)
+    archive, settings = a.backup(), list(a.flags)
+    if not pause_s:
+        # B hears of A's new run, which the backup lacks.
+        a.stop(), a.start()
+        b.stop(), b.start()
+    for server in servers:
+        server.do("delete-room", room)
+    b.stop()
+    a.drop_flags("--replica")
+    a.is_earlier = not CONTROL
+    a.restore(archive)
+    a.do("accept-loss")
+    a.require_ready()
+    event = a.say(room)
+    a.stop()
+    a.flags, a.is_earlier, b.is_earlier = settings, False, False
+    a.launch_until_alive(), b.launch_until_alive()
+    return a, b, room, event
+
+
 @must_hold
 def restored_room_outlasts_the_upgrade():
-    """Under the earlier version, a room is deleted on both replicas. With B off the list, A is restored from before that, and people talk
-    in the room again. Both are upgraded, and B is put back on the list. The room must stay. In the control A is upgraded before its restore."""
+    """The room must stay, if B has seen no later disk than the backup's. See `restore_a_deleted_room_and_upgrade`."""
+    a, b, room, event = restore_a_deleted_room_and_upgrade(pause_s=4)
     with set_up():
-        servers = a, b = running_replicas(Versioned, "AB")
-        require_alike(servers, room := a.create(), a.say(room))
-        time.sleep(4)  # or B may see a later disk than the backup's, which is a loss of its own
-        archive, settings = a.backup(), list(a.flags)
-        for server in servers:
-            server.do("delete-room", room)
-        b.stop()
-        a.drop_flags("--replica")
-        a.is_earlier = not CONTROL
-        a.restore(archive)
-        a.do("accept-loss")
-        a.require_ready()
-        event = a.say(room)
-        a.stop()
-        a.flags, a.is_earlier, b.is_earlier = settings, False, False
-        start_all(servers)
+        a.require_ready(), b.require_ready()
     throughout(4, lambda: require((it := a.event(room, event)).status == 200, f"an acknowledged event gets {it}"))
+
+
+@must_hold
+def restored_room_outlasts_the_upgrade_beside_a_replica_that_knows_of_the_loss():
+    """The room must also stay if B has seen a later disk, whether or not the operator has to accept that loss once more.
+    See `restore_a_deleted_room_and_upgrade`."""
+    a, b, room, event = restore_a_deleted_room_and_upgrade(pause_s=0)
+    with set_up():
+        require(within(30, lambda: a.status()["losses"] or a.call("/ready").status == 200), "A does not hear B")
+    throughout(4, lambda: require((it := a.event(room, event)).status in (200, 503), f"an acknowledged event gets {it}"))
+    for server in a, b:
+        server.do("accept-loss")
+        server.require_ready()
+    throughout(4, lambda: require((it := a.event(room, event)).status == 200, f"once that is accepted, an acknowledged event gets {it}"))
+
+
+def upgraded_replica_raises_no_loss_that_the_earlier_version_has_accepted():
+    """A must need no second `accept-loss`, although B has seen a later disk. See `restore_a_deleted_room_and_upgrade`."""
+    restore_a_deleted_room_and_upgrade(pause_s=0)[0].require_ready()
 
 
 @must_hold
@@ -356,6 +387,8 @@ run([
     banned_server_ends_no_loss_in_a_room_that_was_idle_at_the_upgrade,
     folder_from_before_a_move_is_old_after_an_early_start,
     restored_room_outlasts_the_upgrade,
+    upgraded_replica_raises_no_loss_that_the_earlier_version_has_accepted,
+    restored_room_outlasts_the_upgrade_beside_a_replica_that_knows_of_the_loss,
     member_s_event_reaches_synapse_after_its_witness_is_refilled,
     new_join_ends_the_refusal_of_a_replica_that_was_down,
     move_keeps_the_target_of_a_redacted_redaction_erased,

@@ -59,7 +59,7 @@ impl Directory {
         let context = self.rooms.context();
         match self.room(room_id) {
             Err(JobError::NotFound(_))
-                if context.losses_of_server().any(|it| it.is_unnoted)
+                if self.may_have_had_other_rooms()
                     && !context.room_files.is_deleted(room_id)
                     && self.members.get(room_id).is_none() =>
             {
@@ -70,6 +70,11 @@ impl Directory {
             }
             outcome => outcome,
         }
+    }
+
+    /// Whether a lost disk may have had rooms that no replica has ever known.
+    pub fn may_have_had_other_rooms(&self) -> bool {
+        self.rooms.context().losses_of_server().any(|it| it.is_unnoted)
     }
 
     /// Whether no room can be missing here that this server has had.

@@ -83,7 +83,7 @@ pub(crate) async fn guard(
         && route.as_str().starts_with(CLIENTS)
         && !clients.is_from_user_in(&request, room_id).await
     {
-        return guard_stranger(&server, next.run(request).await);
+        return guard_stranger(&server, route.as_str(), next.run(request).await);
     }
     if room_id.as_ref().is_some_and(|it| server.members.in_charge(it).is_none())
         && !is_among(&REPAIRS)
@@ -149,16 +149,25 @@ fn require_in_sync(server: &Server, method: &Method) -> Result<(), MatrixError> 
 
 /// A client that is not known in a room gets the same answer whichever room it names. Any open loss may
 /// have taken its join, so it is then denied none.
-fn guard_stranger(server: &Server, response: Response) -> Result<Response, MatrixError> {
-    let is_denial = matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::NOT_FOUND);
-    if is_denial && server.replicas().may_lack_events() {
-        return Err(errors::unavailable(MAY_BE_ELSEWHERE));
+fn guard_stranger(
+    server: &Server,
+    route: &str,
+    response: Response,
+) -> Result<Response, MatrixError> {
+    if !matches!(response.status(), StatusCode::FORBIDDEN | StatusCode::NOT_FOUND) {
+        return Ok(response);
     }
-    match is_denial
-        && (!server.losses().outstanding().is_empty() || may_have_lost(server, None, false))
+    // A join is refused by the room, whatever was known of the user, so it need not wait for an operator.
+    let is_join = route.ends_with("/join");
+    if !server.losses().outstanding().is_empty()
+        || may_have_lost(server, None, false)
+        || server.directory.may_have_had_other_rooms() && !is_join
     {
-        true => Err(errors::unavailable(MAY_HAVE_LOST)),
-        false => Ok(response),
+        Err(errors::unavailable(MAY_HAVE_LOST))
+    } else if server.replicas().may_lack_events() && !is_join {
+        Err(errors::unavailable(MAY_BE_ELSEWHERE))
+    } else {
+        Ok(response)
     }
 }
 

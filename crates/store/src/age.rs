@@ -7,10 +7,10 @@ use roomstate_event::RoomId;
 
 use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
-use crate::files::{remove_if_there, unless_forbidden};
+use crate::files::{remove_if_there, unless_failing, unless_forbidden};
 use crate::folder::SUCCESSOR_NOTE;
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
-use crate::{Cause, Database, Folder, RoomFiles, copied, format};
+use crate::{Cause, Database, Folder, RoomFiles, copied, format, signposts};
 
 /// More commits than a crash can have left unnoted.
 const OUTDATED_BY: u64 = 16;
@@ -93,18 +93,23 @@ pub(crate) fn check(
 /// Twins never hold the same room.
 fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
     let (rooms, mut highest) = (folder.room_files("db")?, 0);
-    for (notes, _) in folder.other_notes().iter().filter(|(_, is_running)| !is_running) {
+    let others = [folder.other_notes(), folder.of_other_folders(signposts::all())].concat();
+    for (notes, _) in others.iter().filter(|(_, is_running)| !is_running) {
         let counts =
             rooms.iter().filter_map(|it| Some(CommitCount::path(&notes.join(it.file_name()?))));
         let moved = Vec::from_iter(counts.filter(|it| it.exists()));
         if moved.is_empty() {
             continue;
         }
-        let age = later_than(notes)?;
-        note(notes, age)?;
-        highest = highest.max(age);
-        // The imported files count from the beginning, so these would outrank our notes.
-        moved.iter().try_for_each(|it| remove_if_there(it))?;
+        let outdated = later_than(notes).and_then(|age| {
+            note(notes, age)?;
+            // The imported files count from the beginning, so these would outrank our notes.
+            moved.iter().try_for_each(|it| remove_if_there(it)).map(|()| age)
+        });
+        highest = highest.max(match notes.parent() == folder.notes().and_then(Path::parent) {
+            true => outdated?,
+            false => unless_failing(notes, outdated).unwrap_or_default(),
+        });
     }
     Ok(highest)
 }

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::commit_count::CommitCount;
-use crate::files::{remove_if_there, unless_forbidden};
+use crate::files::{remove_if_there, unless_failing, unless_forbidden};
 use crate::folder::{SUCCESSOR_NOTE, owner_of, replace, take_in_notes};
-use crate::{Database, Folder, age, format, lock};
+use crate::{Database, Folder, age, format, lock, signposts};
 
 /// Has a folder's notes say all that those of its other copies do. The caller commits.
 pub(crate) fn take_in_their_notes(folder: &Folder, records: &mut Database) -> io::Result<()> {
@@ -40,12 +40,21 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
         }
     }
     unless_forbidden(remove_if_there(&own.join(SUCCESSOR_NOTE)))?;
+    signposts::forget_successor_of(own);
+    // An earlier version has stored only the name of its notes, which may be anywhere.
+    let is_elsewhere = |it: &PathBuf| it.is_relative() && !own.with_file_name(it).exists();
+    if let Some(name) = format::last_notes(records)?.filter(is_elsewhere) {
+        signposts::name_successor(&name, own);
+    }
     format::set_last_notes(records, own)
 }
 
 /// The notes with which the folder has last served, and those of all that have taken their place or ours.
 fn notes_of_copies(own: &Path, records: &mut Database) -> io::Result<Vec<PathBuf>> {
-    let successor_of = |it: &Path| fs::read_to_string(it.join(SUCCESSOR_NOTE)).ok().map(Into::into);
+    let successor_of = |it: &Path| {
+        let noted = fs::read_to_string(it.join(SUCCESSOR_NOTE)).ok().map(Into::into);
+        noted.or_else(|| signposts::successor_of(it))
+    };
     let mut named =
         Vec::from_iter(format::last_notes(records)?.into_iter().chain(successor_of(own)));
     let mut found = Vec::new();
@@ -60,12 +69,4 @@ fn notes_of_copies(own: &Path, records: &mut Database) -> io::Result<Vec<PathBuf
         }
     }
     Ok(found)
-}
-
-/// Another folder's notes may be on the failing disk that this one has just left.
-fn unless_failing<T>(notes: &Path, outcome: io::Result<T>) -> Option<T> {
-    let notes = notes.display();
-    outcome
-        .inspect_err(|error| tracing::warn!(%error, %notes, "cannot use an earlier folder's notes"))
-        .ok()
 }

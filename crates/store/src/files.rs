@@ -58,10 +58,15 @@ pub(crate) fn close_to_others(path: &Path) {
 }
 
 /// Makes a symbolic link to a folder beside it, durably.
-pub(crate) fn link_to_sibling(link: &Path, sibling: &Path) -> io::Result<()> {
+pub(crate) fn link_to_sibling(path: &Path, sibling: &Path) -> io::Result<()> {
+    link(path, sibling.file_name().unwrap_or_default().as_ref())
+}
+
+/// Makes a symbolic link, durably.
+pub(crate) fn link(path: &Path, target: &Path) -> io::Result<()> {
     #[cfg(unix)]
-    std::os::unix::fs::symlink(sibling.file_name().unwrap_or_default(), link)?;
-    sync_folder_of(link)
+    std::os::unix::fs::symlink(target, path)?;
+    sync_folder_of(path)
 }
 
 /// SQLite's write-ahead log of a database.
@@ -101,4 +106,12 @@ pub(crate) fn unless_forbidden<T>(noted: io::Result<T>) -> io::Result<Option<T>>
         }
         noted => noted.map(Some),
     }
+}
+
+/// Another folder's notes may be on the failing disk that this one has just left.
+pub(crate) fn unless_failing<T>(notes: &Path, outcome: io::Result<T>) -> Option<T> {
+    let notes = notes.display();
+    outcome
+        .inspect_err(|error| tracing::warn!(%error, %notes, "cannot use an earlier folder's notes"))
+        .ok()
 }

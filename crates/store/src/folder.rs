@@ -26,7 +26,7 @@ use roomstate_event::{RoomId, ServerName};
 use sha2::{Digest, Sha256};
 
 use crate::files::{self, remove_if_there};
-use crate::{BootNote, checksum, lock};
+use crate::{BootNote, checksum, lock, signposts};
 
 /// Among a folder's notes: its server's name, and its path.
 const OWNER_NOTE: &str = "owner";
@@ -67,8 +67,8 @@ impl Folder {
         server_name: &str,
         count_of: CountOf,
     ) -> io::Result<()> {
-        let given = PathBuf::from_iter(std::path::absolute(&self.path)?.components());
-        let [given, target] = [given, fs::canonicalize(&self.path)?].map(|path| {
+        let given_path = PathBuf::from_iter(std::path::absolute(&self.path)?.components());
+        let [given, target] = [given_path.clone(), fs::canonicalize(&self.path)?].map(|path| {
             let owner = format!("{server_name} {}", path.display());
             place.join(format!("roomstate-age-{}", short_hash(&owner)))
         });
@@ -92,6 +92,9 @@ impl Folder {
             }
             Err(_) => files::link_to_sibling(&other, notes)?,
         }
+        if place == given_path.with_added_extension("notes") {
+            signposts::point_to(notes);
+        }
         let owner = format!("{server_name}\n{}", fs::canonicalize(&self.path)?.display());
         match fs::read_to_string(notes.join(OWNER_NOTE)) {
             Ok(noted) if noted == owner => Ok(()),
@@ -101,17 +104,22 @@ impl Folder {
 
     /// The notes beside ours that are of other folders of this name, and whether a server is running on each.
     pub(crate) fn other_notes(&self) -> Vec<(PathBuf, bool)> {
-        let Some((notes, own)) = self.age_notes.as_ref().and_then(|it| Some((it, owner_of(it)?)))
-        else {
-            return Vec::new();
-        };
-        let beside = notes.parent().and_then(|place| fs::read_dir(place).ok());
+        let beside = self.notes().and_then(|it| fs::read_dir(it.parent()?).ok());
+        self.of_other_folders(beside.into_iter().flatten().flatten().map(|it| it.path()))
+    }
+
+    /// Those among some notes that are of other folders of this name, and whether a server is running on each.
+    pub(crate) fn of_other_folders(
+        &self,
+        notes: impl IntoIterator<Item = PathBuf>,
+    ) -> Vec<(PathBuf, bool)> {
+        let Some(own) = self.notes().and_then(owner_of) else { return Vec::new() };
         let of_other_folder = |notes: PathBuf| {
             let (_, path) =
                 owner_of(&notes).filter(|(name, path)| *name == own.0 && *path != own.1)?;
             Some((notes, lock::is_locked(&path)))
         };
-        beside.into_iter().flatten().flatten().filter_map(|it| of_other_folder(it.path())).collect()
+        notes.into_iter().filter_map(of_other_folder).collect()
     }
 
     /// Where the notes outside the folder are.

@@ -35,6 +35,7 @@ mod records;
 mod remains;
 mod repair;
 mod room_files;
+mod signposts;
 mod store;
 mod syncing;
 pub mod transactions;

@@ -174,7 +174,8 @@ fn first_row(room_id: &RoomId, version: u64) -> Row {
 /// Our own rows, as one replica hands them back.
 ///
 /// A deletion also forgets the room's join and its assumptions. Where it spares the room it must spare
-/// those too, and that is known only once all the replica's marks have come.
+/// those too, and where it stands it ends those that this disk had lost. Which it does is known only once all
+/// the replica's marks have come.
 #[derive(Default)]
 pub struct HandBack {
     theirs: BTreeMap<RoomId, Marks>,
@@ -196,8 +197,7 @@ impl HandBack {
                 end_first_if_older(records, row)?;
             }
             (JOINS | ASSUMPTIONS, _) if row.is_deleted => {
-                let room_id = row.key.split(|byte| *byte == 0).next().unwrap_or_default();
-                self.put_off.push((room_id_in(room_id), row.clone()));
+                self.put_off.push((room_of(row), row.clone()));
                 return Ok(false);
             }
             // A disk that has lost nothing lacks such a row only because it has deleted it.
@@ -205,6 +205,10 @@ impl HandBack {
                 if !row.is_deleted {
                     copied::delete(records, &row.table, &row.key)?;
                 }
+                return Ok(false);
+            }
+            (JOINS | ASSUMPTIONS, _) if has_standing_deletion(records, &room_of(row))? => {
+                self.put_off.push((room_of(row), row.clone()));
                 return Ok(false);
             }
             _ => {}
@@ -222,6 +226,14 @@ impl HandBack {
     pub fn finish(self, records: &mut Database) -> io::Result<Vec<Row>> {
         let mut changed = Vec::new();
         for (room_id, row) in self.put_off {
+            if !row.is_deleted {
+                let is_ended = Marks::of(records, &room_id)?.is_deleted();
+                match copied::merge(records, &row)? {
+                    true if is_ended => copied::delete(records, &row.table, &row.key)?,
+                    is_news => changed.extend(is_news.then_some(row)),
+                }
+                continue;
+            }
             let theirs = self.theirs.get(&room_id);
             let is_spared = match theirs.filter(|it| it.has_old_deletion || !it.ended.is_empty()) {
                 Some(Marks { given, .. }) => {
@@ -235,6 +247,15 @@ impl HandBack {
         }
         Ok(changed)
     }
+}
+
+fn has_standing_deletion(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
+    Ok(records.get(STANDING_TABLE, room_id.as_bytes())?.is_some())
+}
+
+/// Of a join or an assumption.
+fn room_of(row: &Row) -> RoomId {
+    room_id_in(row.key.split(|byte| *byte == 0).next().unwrap_or_default())
 }
 
 pub(crate) fn key_of(room_id: &RoomId, mark: &Mark) -> Vec<u8> {

@@ -228,7 +228,6 @@ fn a_deletion_that_spares_a_room_spares_its_join() {
 }
 
 #[test]
-#[should_panic = "the join is back"]
 fn a_deletion_also_ends_a_join_that_is_handed_back_later() {
     let mut site = Site::with_a_room();
     let backup = site.backup();
@@ -239,6 +238,9 @@ fn a_deletion_also_ends_a_join_that_is_handed_back_later() {
     site.delete();
     site.hear_replica();
     assert!(!site.has_join(), "the join is back");
+    site.restore(&backup);
+    site.hear_replica();
+    assert!(!site.has_join(), "the replica has kept the join");
 }
 
 #[test]

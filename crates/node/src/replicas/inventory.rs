@@ -141,12 +141,14 @@ impl Driver {
                     let mark = move || marking.host().mark_rooms(are_given_up);
                     let Ok(()) = errors::blocking_job(mark).await else { return };
                     self.agree().await;
+                    self.begin_boot_note(true).await;
                 }
                 self.act(action);
             }
             self.end_losses().await;
             self.note_replicas().await;
-            self.begin_boot_note().await;
+            let are_heard = *replicas.0.are_heard.borrow();
+            self.begin_boot_note(are_heard).await;
             let timeout = replicas.0.inventory.lock().poll_timeout();
             tokio::select! {
                 Some(Ok((name, result))) = self.requests.join_next() => {
@@ -205,11 +207,11 @@ impl Driver {
     }
 
     /// Lets the next run tell that its disk is intact, once this one's is. Only with a spare replica does that matter.
-    async fn begin_boot_note(&mut self) {
+    async fn begin_boot_note(&mut self, are_heard: bool) {
         let replicas = &self.replicas;
         if !self.has_boot_note
             && replicas.all().len() > 1
-            && (replicas.has_intact_disk() || super::watching::has_caught_up(replicas))
+            && (replicas.has_intact_disk() || are_heard && replicas.lacks_nothing())
         {
             self.has_boot_note = true;
             let (context, run) = (&replicas.0.context, replicas.0.syncing.runs.own);

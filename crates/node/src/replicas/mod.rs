@@ -240,6 +240,12 @@ impl Replicas {
         awaited
     }
 
+    /// Prepares for the operator to accept a loss of the whole server. A replica that still remembers the lost disk
+    /// then shows no new loss by that.
+    pub async fn give_up_lost_disks(&self) -> Result<(), JobError> {
+        self.0.generations.give_up_lost_disks().await
+    }
+
     /// Refuses with a retry hint, unless the replicas are heard within the time that a copy may take.
     pub async fn require_heard(&self) -> Result<(), JobError> {
         let heard = tokio::time::timeout(self.copy_timeout(), self.until_heard()).await;
@@ -275,6 +281,13 @@ impl Replicas {
     fn has_own_records(&self) -> bool {
         let losses = self.0.context.losses.outstanding();
         *self.0.are_heard.borrow() && losses.iter().all(|it| it.room_id.is_some())
+    }
+
+    /// Whether no room is behind, and no loss is outstanding. The rooms come first, because loading one can bring a loss to light.
+    fn lacks_nothing(&self) -> bool {
+        let rooms = self.0.rooms.all();
+        rooms.iter().all(|it| it.summary().standing != Standing::Behind && !it.is_closed())
+            && self.0.context.losses.outstanding().is_empty()
     }
 
     /// Whether a membership may be older than what this server has shown of it. Replicas can tell

@@ -40,7 +40,7 @@ pub struct DiskGeneration {
     pub run: u32,
     /// Counts up within a run.
     pub tick: u64,
-    /// Counts up whenever a replica shows that a disk was lost, so that the runs of that disk can be
+    /// Goes up whenever a replica shows that a disk was lost, or such a loss is accepted, so that the runs of that disk can be
     /// told from later ones.
     #[serde(default)]
     pub refills: u64,
