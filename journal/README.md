@@ -313,6 +313,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [After a forgotten join, a replica never took that room again, and the other's sends got 429](bugs/a-replica-never-took-a-forgotten-room-again.md).
 - [A replica that was out answered from its old state before it had caught up](bugs/a-replica-that-was-out-answered-from-its-old-state.md).
 - [A replica that was out gave a backup and an export with 200, without acknowledged events](bugs/a-replica-that-was-out-gave-an-old-backup.md).
+- [Two of four replicas that were cut off together denied the others' events](bugs/two-of-four-replicas-denied-the-others-events.md).
+- [A returning replica raised a loss again that the operator had accepted](bugs/a-returning-replica-raised-an-accepted-loss-again.md).
+- [After a rollback, the earlier program refuses clients' sync tokens](bugs/the-earlier-program-refuses-sync-tokens.md).
 - [A surviving replica refused even the state at an old event](bugs/a-surviving-replica-refused-the-state-at-an-old-event.md).
 - [An unforced deletion destroyed the ban of the last other resident](bugs/a-deletion-destroyed-the-last-resident-s-ban.md).
 - [After a restore on default settings, nobody could speak or join in a room whose only notary the server was](bugs/a-restore-on-default-settings-lost-the-notary.md).

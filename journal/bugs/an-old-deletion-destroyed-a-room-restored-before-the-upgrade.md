@@ -10,6 +10,6 @@
 
 **What else was weighed.** The date of the room's newest own event would take a pass over every room's file at the upgrade.
 
-**Test.** The scenario `restored-room-outlasts-the-upgrade`.
+**Test.** The scenario `restored-room-outlasts-the-upgrade`, and its sibling without a pause, in which the replica [raises the loss again](a-returning-replica-raised-an-accepted-loss-again.md).
 
 **Cost.** A clock can only spare a room by this. A folder that 16bdcdfd has converted keeps its mark, and a clock that was behind at the restore still loses the room.

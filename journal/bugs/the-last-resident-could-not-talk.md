@@ -10,6 +10,6 @@
 
 **Test.** The scenario `last-server-in-a-room-can-talk-and-leave` in `tools/known-issues`.
 
-**Cost.** Such an event has one disk, as on any resident without replicas.
+**Cost.** Such an event has one disk, as on any resident without replicas. The last of a set of replicas is no such case: `last-replica-acknowledges-nothing-alone` shows that it refuses, also after `accept-loss`.
 
 **What remains.** A server whose operator has named witnesses still refuses, until one of those joins or the operator joins with `until: resident`. A test in `sending` demands that.
