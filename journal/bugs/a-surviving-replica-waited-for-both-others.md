@@ -15,7 +15,7 @@
 **What else was weighed.** Refused connections would show that the others were down. But a firewall refuses too, and a machine without power does not. A file's inode and change time give a copy away, but not a snapshot of the volume.
 A farewell from both at a clean stop would cover planned reboots, but not the power cut that takes two machines at once.
 
-**Test.** The scenarios `survivor-syncs-once-one-replica-is-back` and `survivor-serves-in-full-once-one-replica-is-back`, the table in `store/src/boot_note.rs`, and the model's `nor_is_it_if_a_restart_on_an_intact_disk_counts_as_a_pause`.
+**Test.** The scenarios `survivor-syncs-once-one-replica-is-back` and `survivor-serves-in-full-once-one-replica-is-back`, the table in `store/tests/rebooting.rs`, and the model's `nor_is_it_if_a_restart_on_an_intact_disk_counts_as_a_pause`.
 `survivor-does-not-catch-up-with-an-old-folder` and `survivor-does-not-catch-up-with-an-old-disk` guard the other side. `survivor-serves-once-one-rebooted-replica-is-back` is expected to fail.
 
 **Cost.** With three replicas or more, an unsynced write of 64 bytes for each commit, and one more commit at each start. One optional field between replicas. A new container has a new `/dev/shm`, and so counts as a reboot.

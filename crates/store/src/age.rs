@@ -8,12 +8,15 @@ use roomstate_event::RoomId;
 use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_failing, unless_forbidden};
-use crate::folder::SUCCESSOR_NOTE;
+use crate::folder::{SUCCESSOR_NOTE, short_hash};
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, copied, format, signposts};
 
 /// More commits than a crash can have left unnoted.
 const OUTDATED_BY: u64 = 16;
+
+/// One row, with the name of the last [`BootNote`](crate::BootNote).
+const BOOT_NOTE_TABLE: &str = "boot note";
 
 /// What a server finds at its start.
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,6 +57,21 @@ impl Signs {
             _ => Age::Current,
         }
     }
+}
+
+/// Has the folder's age noted in the machine's memory for the rest of this `run`. The folder must have all that its
+/// server has ever saved. The caller commits.
+pub fn begin_boot_note(folder: &Folder, records: &mut Database, run: u32) -> io::Result<()> {
+    let name =
+        short_hash(&format!("{run} {}", std::path::absolute(folder.server_file())?.display()));
+    records.put(BOOT_NOTE_TABLE, b"", name.as_bytes())?;
+    folder.boot_note().begin(&name)
+}
+
+/// Takes away the last run's note. An import does so too, since its commits could make an old folder pass.
+pub(crate) fn take_boot_note(folder: &Folder, records: &mut Database) -> io::Result<()> {
+    let Some(name) = records.get(BOOT_NOTE_TABLE, b"")? else { return Ok(()) };
+    folder.boot_note().take_last(&String::from_utf8_lossy(&name), CommitCount::peek)
 }
 
 /// Records the loss that a starting server's folder shows, unless one is known already.

@@ -16,13 +16,13 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-use crate::Database;
-use crate::commit_count::CommitCount;
 use crate::files::{private_file, remove_if_there};
 
-const TABLE: &str = "boot note";
 const PREFIX: &str = "roomstate-run-";
 const LINE_BYTES: usize = 64;
+
+/// Reads the commits that a database must have.
+type CountOf = fn(&Path) -> Option<u64>;
 
 /// The note of one data folder.
 #[derive(Debug)]
@@ -51,17 +51,15 @@ impl BootNote {
         Ok(Self { folder: fs::canonicalize(folder)?, state: Mutex::default() })
     }
 
-    /// Whether the last run had [begun](Self::begin) its note, and this start has found all that it wrote.
+    /// Whether the last run had begun its note, and this start has found all that it wrote.
     pub fn is_folder_as_left(&self) -> bool {
         self.state.lock().is_folder_as_left
     }
 
-    /// Leaves the note from now on. The folder must have all that its server has ever saved. The caller commits.
-    pub fn begin(&self, records: &mut Database, run: u32) -> io::Result<()> {
-        let name = crate::folder::short_hash(&format!("{run} {}", self.folder.display()));
-        records.put(TABLE, b"", name.as_bytes())?;
+    /// Leaves the note from now on, under a new `name`.
+    pub(crate) fn begin(&self, name: &str) -> io::Result<()> {
         self.remove_abandoned();
-        let (path, mut state) = (path_of(&name), self.state.lock());
+        let (path, mut state) = (path_of(name), self.state.lock());
         match self.create(path.clone(), &state) {
             Ok(written) => state.written = Some(written),
             Err(error) => {
@@ -75,15 +73,16 @@ impl BootNote {
     }
 
     /// Holds the folder against the last run's note, and removes that. This comes before any commit.
-    pub(crate) fn take_last(&self, records: &mut Database, is_server: bool) -> io::Result<()> {
-        let name = records.get(TABLE, b"")?.map(|it| String::from_utf8_lossy(&it).into_owned());
-        let Some(path) = name.map(|it| path_of(&it)).filter(|it| self.is_ours(it)) else {
+    pub(crate) fn take_last(&self, name: &str, count_of: CountOf) -> io::Result<()> {
+        let path = path_of(name);
+        if !self.is_ours(&path) {
             return Ok(());
-        };
+        }
         let note = fs::read_to_string(&path).unwrap_or_default();
         let lines = Vec::from_iter(note.lines().skip(1));
-        let has_all = !lines.is_empty() && lines.iter().all(|it| self.has(it) == Some(true));
-        self.state.lock().is_folder_as_left = has_all && is_server;
+        let has_all =
+            !lines.is_empty() && lines.iter().all(|it| self.has(it, count_of) == Some(true));
+        self.state.lock().is_folder_as_left = has_all;
         remove_if_there(&path)
     }
 
@@ -99,10 +98,10 @@ impl BootNote {
     }
 
     /// A room's file that is gone was deleted, or else `server.db` makes that a known loss.
-    fn has(&self, line: &str) -> Option<bool> {
+    fn has(&self, line: &str, count_of: CountOf) -> Option<bool> {
         let (database, commits) = line.trim_end().split_once(' ')?;
         let (file, commits) = (self.folder.join(database), commits.parse().ok()?);
-        Some(!file.exists() || CommitCount::peek(&file)? >= commits)
+        Some(!file.exists() || count_of(&file)? >= commits)
     }
 
     fn create(&self, path: PathBuf, state: &State) -> io::Result<Written> {
@@ -156,58 +155,4 @@ fn place() -> PathBuf {
 
 fn path_of(name: &str) -> PathBuf {
     place().join(format!("{PREFIX}{}", name.replace('/', "")))
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use std::process::Command;
-
-    use crate::Store;
-
-    /// `r` starts a server, `b` begins its note, `w` commits, `s` takes a snapshot, `p` puts that back, `i` opens the
-    /// folder as an import does, and `x` reboots the machine.
-    fn is_as_left_after(steps: &str) -> bool {
-        let place = tempfile::tempdir().unwrap();
-        let (data, snapshot) = (place.path().join("data"), place.path().join("snapshot"));
-        let mut store: Option<Store> = None;
-        for (run, step) in (0..).zip(steps.chars().chain(['r'])) {
-            match (step, store.clone()) {
-                ('b', Some(it)) => {
-                    it.records.transact(|db| it.folder.boot_note().begin(db, run)).unwrap()
-                }
-                ('w', Some(it)) => {
-                    it.records.transact(|db| db.put("t", b"", &run.to_le_bytes())).unwrap()
-                }
-                ('s', _) => {
-                    let copying = Command::new("cp").arg("-a").args([&data, &snapshot]).status();
-                    assert!(copying.unwrap().success());
-                }
-                ('x', Some(it)) => {
-                    let note = it.folder.boot_note().state.lock().written.take().unwrap();
-                    std::fs::remove_file(note.path).unwrap();
-                }
-                (_, running) => {
-                    drop((running, store.take()));
-                    if step == 'p' {
-                        std::fs::remove_dir_all(&data).unwrap();
-                        std::fs::rename(&snapshot, &data).unwrap();
-                    } else {
-                        let name = (step == 'r').then_some("a.example");
-                        store = Some(Store::open(&data, name, |_| ()).unwrap());
-                    }
-                }
-            }
-        }
-        store.unwrap().folder.boot_note().is_folder_as_left()
-    }
-
-    #[test]
-    fn only_the_folder_that_the_last_run_has_left_passes_for_it() {
-        for steps in ["rb", "rwbw", "rbwrbw", "rbwsp"] {
-            assert!(is_as_left_after(steps), "{steps}");
-        }
-        for steps in ["rw", "rbwx", "rbswp", "rsbp", "rbsrbp", "rbsrp", "rbswpr", "rbwr", "rbwi"] {
-            assert!(!is_as_left_after(steps), "{steps}");
-        }
-    }
 }

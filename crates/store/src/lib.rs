@@ -40,6 +40,7 @@ mod store;
 mod syncing;
 pub mod transactions;
 
+pub use age::begin_boot_note;
 pub use boot_note::BootNote;
 pub use checksum::is_damage;
 pub use copies_of_folder::outdate_other_copies;

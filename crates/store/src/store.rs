@@ -55,7 +55,7 @@ impl Store {
         }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;
-        folder.boot_note().take_last(&mut database, server_name.is_some())?;
+        crate::age::take_boot_note(&folder, &mut database)?;
         crate::copies_of_folder::take_in_their_notes(&folder, &mut database)?;
         let is_restored = folder.restored_marker().exists();
         if is_restored {

@@ -15,7 +15,7 @@ use roomstate_protocol::readiness::{Need, Outcome};
 use roomstate_protocol::replicas::in_sync::{InSync, View};
 use roomstate_protocol::replicas::{DiskGeneration, InventoryAction, InventoryInput};
 use roomstate_protocol::{Time, Timers};
-use roomstate_store::{Cause, Loss};
+use roomstate_store::{Cause, Loss, begin_boot_note};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -215,9 +215,9 @@ impl Driver {
         {
             self.has_boot_note = true;
             let (context, run) = (&replicas.0.context, replicas.0.syncing.runs.own);
-            let note = context.folder.boot_note().clone();
+            let folder = context.folder.clone();
             // A failure stops the server.
-            let _ = context.records.run(move |records| note.begin(records, run)).await;
+            let _ = context.records.run(move |it| begin_boot_note(&folder, it, run)).await;
         }
     }
 
