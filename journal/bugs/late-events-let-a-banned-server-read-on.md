@@ -52,3 +52,5 @@ Its user is then joined in every state, and nobody has removed that user. The sc
 `an_invite_that_has_crossed_its_server_s_ban_counts_unless_it_lies_beside_its_sender_s_leave` and `a_user_who_has_spoken_since_a_reset_undid_its_kick_stays`. These have the honest cases, and fail with the undone fix:
 `a_ban_by_a_moderator_whom_both_sides_demote_shuts_no_server_out`, `a_user_whose_kick_a_reset_has_undone_stays_when_its_inviter_leaves`,
 `an_acl_that_was_lifted_does_not_come_back_when_resets_drop_both` and `a_local_moderator_s_kick_that_its_ban_defeats_shuts_no_server_out`.
+
+`acl-outlasts-a-demotion-that-renews-nothing` shows the ACL that a reset drops, and is expected to fail.

@@ -11,6 +11,7 @@ from lib.clients import Person, become_member
 from lib.federation import (
     API,
     HONEST,
+    escape,
     exchange,
     in_room,
     patiently,
@@ -21,6 +22,7 @@ from lib.federation import (
 )
 from lib.hand_made import HandMade
 from lib.hostile import (
+    MATRIX,
     Hostile,
     SigningKey,
     canonical,
@@ -30,6 +32,7 @@ from lib.hostile import (
     now_ms,
     public,
     signature,
+    unsigned_request,
 )
 from lib.operating import Operated, replicas
 from lib.scenarios import (
@@ -232,6 +235,51 @@ def own_retired_key_pushes_no_event():
         replace_key(server)
         require_alike(pair, room, event := server.say(room))
     require_drop(other if CONTROL else server, room, relay, holder, event)
+
+
+def require_nothing_forged(server, room, thief, auth, forged):
+    """The thief, who has a server in the room, pushes a forged event, and then a message of its own that cites it."""
+    thief.answer = lambda path, _: "get_missing_events" in path and {"events": [forged]}
+    with set_up():
+        require(thief.push(server, [forged, thief.message(room, [event_id(forged)], auth), forged], 30), "the transaction is refused")
+    throughout(5, lambda: require(server.event(room, event_id(forged)).status != 200, "the forged event is in the room"))
+
+
+def retired_key_signs_no_event_for_a_thief_in_the_room():
+    """A server replaces its stolen key, and the thief signs a new message with that. In the control it signs with a key of its own."""
+    server = Operated("A").start()
+    with set_up():
+        thief, holder = Hostile(), holder_of_key(server)
+        _, auth = thief.become_member(server, room := server.create())
+        replace_key(server)
+        holder.key = new_key() if CONTROL else holder.key
+        parent = server.say(room)
+        forged = holder.message(room, [parent], server.event(room, parent).json["auth_events"], "forged")
+    require_nothing_forged(server, room, thief, auth, forged)
+
+
+def notary_s_retired_key_vouches_for_no_key():
+    """A room's notary replaces its stolen key. With that, the thief vouches for a new key of a server that has gone, and signs a message
+    in its name. In the control it vouches with a key of its own."""
+    notary, server = pair = [Operated("A"), Operated("B")]
+    start_all(pair)
+    with set_up():
+        thief, victim, holder = Hostile(), Hostile(), holder_of_key(notary)
+        server.settle_in(room := notary.create(), [notary])
+        _, auth = thief.become_member(server, room)
+        _, victim_s_auth = victim.become_member(server, room)
+        replace_key(notary)
+        require_alike(pair, room, notary.say(room))
+        holder.key = new_key() if CONTROL else holder.key
+        victim.shown, victim.key_id, victim.key = None, "ed25519:forged", new_key()
+        forged = victim.message(room, [server.say(room)], victim_s_auth, "forged")
+        document = {"server_name": victim.name, "valid_until_ts": victim.valid_until, "old_verify_keys": {},
+                    "verify_keys": {victim.key_id: {"key": public(victim.key)}}}
+        document["signatures"] = {it.name: {it.key_id: signature(it.key, document)} for it in (victim, holder)}
+        proof = f'X-Matrix origin="{victim.name}",destination="{server.name}",key="{victim.key_id}",sig="{signature(victim.key, {})}"'
+        path = f"{MATRIX}/v1/make_join/{escape(room)}/{escape(victim.user)}?ver=12"
+        unsigned_request(server, "GET", path, None, {"Authorization": proof, "X-Roomstate-Key": canonical(document)})
+    require_nothing_forged(server, room, thief, auth, forged)
 
 
 @must_hold
@@ -514,6 +562,7 @@ run([folder_from_before_a_copy_is_old,
      member_scrolls_back_behind_nginx, new_machine_awaits_a_resident_that_is_newer_than_its_backup,
      other_key_under_its_id_drops_no_parked_event, failed_start_hides_no_lost_machine, start_before_the_key_is_back_hides_no_lost_machine,
      another_key_s_mark_hides_no_lost_machine, start_without_the_key_s_flag_retires_no_key, own_retired_key_reads_nothing,
+     retired_key_signs_no_event_for_a_thief_in_the_room, notary_s_retired_key_vouches_for_no_key,
      own_retired_key_pushes_no_event, banned_server_ends_no_loss_after_a_move, folder_from_before_a_move_is_old,
      move_without_room_notaries_keeps_every_event, retired_key_of_a_pinned_document_signs_no_request, move_forgets_no_retirement,
      move_forgets_no_retirement_without_notaries,

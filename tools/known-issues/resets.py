@@ -2,8 +2,11 @@
 import time
 
 from lib.federation import Server, restart_all
-from lib.hostile import Hostile, canonical, event_id, now_ms
+from lib.hostile import KEPT_BY_REDACTION, Hostile, canonical, event_id, now_ms
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
+
+AUTHORISER = "join_authorised_via_users_server"
+KEPT_BY_REDACTION["m.room.member"].append(AUTHORISER)
 
 
 class Scene:
@@ -55,7 +58,7 @@ class Scene:
         throughout(3, check)
 
 
-def outlasts_demotion(remove):
+def outlasts_demotion(remove, **fields):
     """A moderator removes the server, and is demoted later. Then a message wakes that the server had left waiting. In the control the moderator keeps its power."""
     it = Scene()
     with set_up():
@@ -66,7 +69,7 @@ def outlasts_demotion(remove):
         parent = it.message(server.send(room, "m.room.power_levels", {"users": {moderator: 50}}, state_key=""))
         it.evil.push(server, [it.message(event_id(parent))])
         remove(it, moderator)
-        server.send(room, "m.room.power_levels", {"users": {moderator: 60 if CONTROL else 0}}, state_key="")
+        server.send(room, "m.room.power_levels", {"users": {moderator: 60 if CONTROL else 0}}, state_key="", **fields)
         it.shut_out()
         it.wake(parent)
     it.require_shut_out()
@@ -78,10 +81,19 @@ def ban_outlasts_its_moderator_s_demotion():
     outlasts_demotion(lambda it, moderator: it.server.set_membership(it.room, it.evil.user, "ban", sender=moderator))
 
 
+def deny(it, moderator):
+    it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator)
+
+
 @must_hold
 def acl_outlasts_its_moderator_s_demotion():
     """The moderator denies the server."""
-    outlasts_demotion(lambda it, moderator: it.server.send(it.room, "m.room.server_acl", {"allow": ["*"], "deny": [it.evil.host]}, state_key="", sender=moderator))
+    outlasts_demotion(deny)
+
+
+def acl_outlasts_a_demotion_that_renews_nothing():
+    """The same, but nobody sends the ACL again, as after a demotion on Synapse."""
+    outlasts_demotion(deny, renew_bans=False)
 
 
 @must_hold
@@ -164,6 +176,25 @@ def kick_outlasts_a_withheld_join_and_a_leave():
     kick_outlasts(with_leave=True)
 
 
-run([ban_outlasts_its_moderator_s_demotion, acl_outlasts_its_moderator_s_demotion, withheld_invite_lets_nobody_in_after_a_ban,
+def kick_outlasts_a_withheld_join_in_a_restricted_room():
+    """The first user leaves a message waiting for its own change of profile, which the second authorises before it leaves.
+    It is kicked, and somebody else delivers the change. In the control it is banned instead."""
+    it = Scene()
+    with set_up():
+        allow = [{"type": "m.room_membership", "room_id": it.server.create("invite")}]
+        rules = it.server.send(it.room, "m.room.join_rules", {"join_rule": "restricted", "allow": allow}, state_key="")
+        content = {"membership": "join", AUTHORISER: it.second}
+        parent = it.evil.event(it.room, "m.room.member", content, [rules], [it.levels, rules, it.join, it.joined], state_key=it.evil.user)
+        time.sleep(0.1)  # so that the leave is the later of the two
+        it.change(it.second, "leave", rules, [it.levels, it.joined])
+        require(it.evil.push(it.server, [it.message(event_id(parent))]), "nothing waits")
+        it.server.set_membership(it.room, it.evil.user, "ban" if CONTROL else "leave")
+        it.shut_out()
+        it.wake(parent)
+    it.require_shut_out()
+
+
+run([acl_outlasts_a_demotion_that_renews_nothing, kick_outlasts_a_withheld_join_in_a_restricted_room,
+     ban_outlasts_its_moderator_s_demotion, acl_outlasts_its_moderator_s_demotion, withheld_invite_lets_nobody_in_after_a_ban,
      kick_outlasts_its_moderator_s_demotion,
      join_in_a_crowd_does_not_come_back_after_a_ban, kick_outlasts_a_withheld_join, kick_outlasts_a_withheld_join_and_a_leave], seconds=120)

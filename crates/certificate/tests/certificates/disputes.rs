@@ -3,6 +3,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use roomstate_certificate::steps::MAX_BYTES;
 use roomstate_certificate::{
     At, Claim, Hash, Invalid, Link, Record, Signed, Testimony, check_fraud,
 };
@@ -11,9 +12,10 @@ use roomstate_room::{Dispute, MemoryLog, Move, Room, RoomError};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::hostile::signing_key;
 use roomstate_testkit::liar::{Liar, Trial, dispute};
+use serde_json::json;
 
 use roomstate_testkit::fixture::{Fixture, SENDER, WITNESSES};
-use roomstate_testkit::script::{BOB, Script};
+use roomstate_testkit::script::{ALICE, BOB, Script};
 
 const ACCUSED: &str = WITNESSES[0];
 const JUNK: Hash = Hash([7; 32]);
@@ -294,4 +296,27 @@ fn only_the_accuseds_testimony_on_a_question_is_heard() {
         Ok(answers)
     });
     assert_eq!(trial.unwrap().outcome, Move::GiveUp);
+}
+
+/// A known issue: see `journal/bugs/a-lie-about-a-large-merge-convicts-nobody.md`.
+#[test]
+#[should_panic = "the liar gets away"]
+fn a_lie_about_a_merge_beyond_the_limits_is_convicted() {
+    const EVENT_BYTES: usize = 60_000;
+    let mut script = Script::new(RoomVersion::V12);
+    let fork = script.head;
+    let aside = script.add(script.message(&[fork]));
+    script.head = fork;
+    for number in 0..=MAX_BYTES / EVENT_BYTES {
+        let levels = json!({"events": {format!("{number:0EVENT_BYTES$}"): 1}});
+        script.add(script.state(ALICE, "m.room.power_levels", "", levels));
+    }
+    let Script { mut fixture, head } = script;
+    let mut lie = fixture.room.statement(&At::heads([aside, head])).unwrap();
+    let Claim::Resolution { roots, .. } = &mut lie.claim else { panic!() };
+    roots.state = JUNK;
+    let lie = lie.sign(&signing_key(ACCUSED));
+    let trial = dispute(&mut fixture.room, lie, &fixture.keys, |_, _| Ok(Vec::new()));
+    let failure = trial.err();
+    assert!(failure.is_none(), "the liar gets away: {failure:?}");
 }
