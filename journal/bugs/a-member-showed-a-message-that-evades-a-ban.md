@@ -16,6 +16,12 @@ the timeline itself shows to be no ancestor. It searches the newest 512 entries 
 `member-never-shows-a-restriction-beside-a-message-that-evades-it`, `member-hides-an-evading-message-while-its-witnesses-are-busy`,
 `member-hides-a-message-that-came-before-the-ban-it-evades` and `member-hides-a-message-after-an-unmerged-ban` in `tools/known-issues`.
 
-**Cost.** A pass over the timeline for each batch of restrictions. While a gap since the join is open, the way to a message may lie in it, and only the witnesses can hide that message.
+**Cost.** A pass over the timeline for each batch of restrictions. Beside a gap, one more for each unread parent on a restriction's way, up to 16.
 
 **Tried first.** [Judging at each read](../clients-on-members.md#messages-that-evade-a-ban) made reads wait for witnesses.
+
+**Beside a gap.** Any open gap used to leave all hiding to the witnesses. Now a message is hidden if it descends from every unread event that the restriction leads to, since none of those can then lead to it.
+The scenario is `member-with-an-earlier-gap-shows-no-message-that-evades-a-ban`. Comparing the records' heights was written first, and is unsound: they count `auth_events`, and a sender chooses its `depth`.
+
+**Still open.** If the gap lies between the two, the member has the same events whether or not the ban descends from the message. Hiding it on suspicion would hide honest messages instead, and tell every reader `limited` after each such ban.
+Only a read that waits is right in both cases. `member-shows-no-message-that-evades-a-ban-beyond-a-gap` is expected to fail.

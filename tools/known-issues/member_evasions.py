@@ -1,7 +1,7 @@
 """What a member's timeline shows of the messages that are concurrent with a ban, a kick or a mute."""
 import json
 
-from lib.federation import in_room, require_alike
+from lib.federation import API, in_room, require_alike
 from lib.hostile import Hostile, canonical, event_id
 from lib.joins import Reader
 from lib.members import Front, Room
@@ -20,8 +20,9 @@ class ModeratedRoom(Room):
         self.joins = {it: it.become_member(self.admin, self.id)[0] for it in (self.moderator, *self.trolls)}
         self.levels = self.set_levels(users={self.moderator.user: 100})
         self.settle()
-        for witness in [] if judges else self.witnesses:
-            Front(self.links, self.member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "shown" else None
+        self.refused = set() if judges else {"shown"}
+        for resident in [] if judges else self.residents:
+            Front(self.links, self.member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint in self.refused else None
         self.reader = Reader(self.let_in(self.member), self.id)
 
     def spread(self, event):
@@ -40,6 +41,29 @@ class ModeratedRoom(Room):
         content = self.admin.ok("an entry", in_room(self.id, f"entry?type={LEVELS}&state_key=&inline=false")).json["event"]["content"]
         content["users"][troll.user] = -1
         return self.spread(self.moderator.event(self.id, LEVELS, content, [parent], auth, state_key=""))
+
+    @set_up()
+    def open_gap(self, parent):
+        """The member misses more events than a frame holds, and nobody gives it those. Returns the last."""
+        self.refused.add("page")
+        self.member.kill()
+        lines = []
+        for number in range(1200):
+            lines.append(canonical(event := self.moderator.message(self.id, [parent], [self.levels, self.joins[self.moderator]], str(number))))
+            parent = event_id(event)
+        for resident in self.residents:
+            resident.ok("posted events", f"{API}/events", b"\n".join(lines) + b"\n", 60)
+        require_alike(self.residents, self.id, parent, 60)
+        self.member.start()
+        require(within(60, lambda: parent.encode() in self.member.state(self.id).body), "the member lacks the new heads")
+        require(self.standing(self.member).get("has_gap"), "the member has no gap")
+        return parent
+
+    def page(self):
+        """All of the member's timeline."""
+        reader = Reader(self.member, self.id)
+        reader.token = self.reader.token
+        return reader.read()
 
     def merge(self, *parents):
         merge = self.spread(self.moderator.message(self.id, list(parents), [self.levels, self.joins[self.moderator]], "merge"))
@@ -89,4 +113,37 @@ def member_gives_a_hidden_message_late_only_if_its_ban_has_lost():
     throughout(3, lambda: require([it for it in room.reader.read() if it in (first, second)] == expected, "the reader gets too much"))
 
 
-run([member_never_shows_a_restriction_beside_a_message_that_evades_it, member_gives_a_hidden_message_late_only_if_its_ban_has_lost])
+def judge_beside_a_gap(is_after_gap):
+    room = ModeratedRoom(1, judges=False)
+    troll = room.trolls[0]
+    with set_up():
+        require_alike(room.residents, room.id, start := room.admin.say(room.id))
+        goodbye = room.speak(troll, room.open_gap(start) if is_after_gap else start, "goodbye")
+        evasion = room.speak(troll, goodbye, "evades the ban")
+        require(within(30, lambda: evasion in room.page()), "the member lacks the message")
+        parent = evasion if CONTROL else goodbye
+        ban = room.restrict(troll, parent if is_after_gap else room.open_gap(parent), "ban")
+        require(within(30, lambda: ban in room.page()), "the member lacks the ban")
+        page = room.page()
+    require(goodbye in page, "the ban hides its own ancestor")
+    require((evasion in page) == CONTROL, "one page has the ban and a message that evades it")
+
+
+@must_hold
+def member_with_an_earlier_gap_shows_no_message_that_evades_a_ban():
+    """The member's timeline has a gap that stays open. After it come a message, and a ban that does not descend from that.
+    The witnesses judge nothing. In the control the ban descends from the message."""
+    judge_beside_a_gap(is_after_gap=True)
+
+
+def member_shows_no_message_that_evades_a_ban_beyond_a_gap():
+    """The same, but the gap lies between the message and the ban."""
+    judge_beside_a_gap(is_after_gap=False)
+
+
+run([
+    member_never_shows_a_restriction_beside_a_message_that_evades_it,
+    member_gives_a_hidden_message_late_only_if_its_ban_has_lost,
+    member_with_an_earlier_gap_shows_no_message_that_evades_a_ban,
+    member_shows_no_message_that_evades_a_ban_beyond_a_gap,
+])

@@ -11,19 +11,23 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_store::Database;
 
 use super::entries::{Entry, Row, entry_at, entry_of, position_of, store};
-use super::progress::Part;
+use super::progress::{Part, Progress};
 use super::suspects::{self, Reason};
 use super::{Inner, View, forgotten};
 use crate::rooms::Levels;
 
 /// So many of the newest entries are searched in the transaction that shows a restriction.
 const SEARCHED_AT_ONCE: u64 = 512;
+/// Beside a gap, each unread parent on a restriction's way costs a pass. More are left to the witnesses.
+const MOST_UNREAD: usize = 16;
 
 /// What has been read of the timeline's end.
 pub(super) struct Search {
     /// Each restriction with the shown messages that it forbids.
     forbidden: Vec<(Pdu, BTreeSet<EventId>)>,
     parents: HashMap<EventId, Vec<EventId>>,
+    /// Whether a gap was open, in which the way to a message may lie.
+    has_gap: bool,
     /// Unmerged events with a parent that the timeline lacks.
     above_holes: HashSet<EventId>,
     /// Events whose descendants may lie before them.
@@ -33,15 +37,16 @@ pub(super) struct Search {
 /// The messages that a restriction forbids, and is not seen to descend from.
 pub(super) struct Evasions {
     pub messages: BTreeSet<EventId>,
-    /// Whether the search has met no hole, through which the restriction could lead to them.
-    pub are_sure: bool,
+    /// Those to which it cannot lead through a hole either.
+    pub sure: BTreeSet<EventId>,
 }
 
 impl Search {
-    pub fn new(restrictions: Vec<Pdu>) -> Self {
+    pub fn new(restrictions: Vec<Pdu>, progress: &Progress) -> Self {
+        let has_gap = progress.gaps[Part::Recent as usize].is_some();
         let (parents, above_holes, backfilled) = Default::default();
         let forbidden = restrictions.into_iter().map(|it| (it, BTreeSet::new())).collect();
-        Self { forbidden, parents, above_holes, backfilled }
+        Self { forbidden, parents, has_gap, above_holes, backfilled }
     }
 
     pub fn read(
@@ -71,23 +76,42 @@ impl Search {
     }
 
     pub fn finish(self) -> Vec<Evasions> {
+        let mut children = HashMap::<_, Vec<_>>::new();
+        for (id, parents) in self.parents.iter().filter(|_| self.has_gap) {
+            parents.iter().for_each(|parent| children.entry(*parent).or_default().push(*id));
+        }
         let sift = |(restriction, mut messages): (Pdu, BTreeSet<EventId>)| {
-            let (mut unvisited, mut seen, mut are_sure) = (
-                vec![restriction.id()],
-                HashSet::new(),
-                self.parents.contains_key(&restriction.id()),
-            );
-            while let Some(id) = unvisited.pop().filter(|_| !messages.is_empty()) {
-                messages.remove(&id);
-                are_sure &= !self.above_holes.contains(&id);
-                unvisited.extend(
-                    self.parents.get(&id).into_iter().flatten().filter(|it| seen.insert(**it)),
-                );
+            if messages.is_empty() {
+                return Evasions { sure: BTreeSet::new(), messages };
             }
-            Evasions { messages, are_sure }
+            let ancestors = reached_from(restriction.id(), &self.parents);
+            messages.retain(|id| !ancestors.contains(id));
+            let unread =
+                ancestors.iter().filter(|id| self.has_gap && !self.parents.contains_key(id));
+            let is_whole = self.parents.contains_key(&restriction.id())
+                && ancestors.is_disjoint(&self.above_holes)
+                && unread.clone().count() <= MOST_UNREAD;
+            let mut sure = if is_whole { messages.clone() } else { BTreeSet::new() };
+            // No event leads to its own descendant.
+            for id in unread {
+                if !sure.is_empty() {
+                    let descendants = reached_from(*id, &children);
+                    sure.retain(|it| descendants.contains(it));
+                }
+            }
+            Evasions { messages, sure }
         };
         self.forbidden.into_iter().map(sift).collect()
     }
+}
+
+/// An event, and all that these links lead to from it.
+fn reached_from(start: EventId, links: &HashMap<EventId, Vec<EventId>>) -> HashSet<EventId> {
+    let (mut unvisited, mut seen) = (vec![start], HashSet::from([start]));
+    while let Some(id) = unvisited.pop() {
+        unvisited.extend(links.get(&id).into_iter().flatten().filter(|it| seen.insert(**it)));
+    }
+    seen
 }
 
 impl Inner {
@@ -117,23 +141,20 @@ pub(super) fn hide_newest(
     }
     let extent = view.progress.timeline;
     let start = extent.first.max(extent.next.saturating_sub(SEARCHED_AT_ONCE));
-    let mut search = Search::new(restrictions).read(member, database, start..extent.next)?;
+    let mut search =
+        Search::new(restrictions, &view.progress).read(member, database, start..extent.next)?;
     let open =
         if start > extent.first { std::mem::take(&mut search.backfilled) } else { BTreeSet::new() };
-    let sure = search.finish().into_iter().filter(|it| it.are_sure);
-    hide(member, database, view, sure.flat_map(|it| &it.messages - &open).collect())
+    hide(member, database, view, search.finish().iter().flat_map(|it| &it.sure - &open).collect())
 }
 
-/// Hides messages until the witnesses have judged them, unless the way to them may lie in a gap.
+/// Hides messages until the witnesses have judged them.
 pub(super) fn hide(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
     messages: BTreeSet<EventId>,
 ) -> io::Result<()> {
-    if view.progress.gaps[Part::Recent as usize].is_some() {
-        return Ok(());
-    }
     for id in messages {
         if let Some((position, mut entry)) = entry_of(member, database, &id)? {
             entry.event.is_shown = false;

@@ -110,7 +110,7 @@ impl Member {
         restrictions
             .retain(|it| kicked_user(it).is_some() || Some(it.id()) == progress.power_levels);
         let end = if restrictions.is_empty() { 0 } else { progress.timeline.next };
-        let (began, mut search) = (now().time, Search::new(restrictions.clone()));
+        let (began, mut search) = (now().time, Search::new(restrictions.clone(), progress));
         for start in (progress.timeline.first..end).step_by(READ_AT_ONCE as usize) {
             let positions = start..end.min(start + READ_AT_ONCE);
             search =
@@ -121,11 +121,8 @@ impl Member {
         *took = now().since(began);
         let (mut ids, mut sure) = (BTreeSet::new(), BTreeSet::new());
         for (it, restriction) in found.into_iter().zip(restrictions) {
-            if it.are_sure
-                && !it.messages.is_empty()
-                && self.is_in_force(progress, &restriction).await
-            {
-                sure.extend(&it.messages);
+            if !it.sure.is_empty() && self.is_in_force(progress, &restriction).await {
+                sure.extend(it.sure);
             }
             ids.extend(it.messages);
         }
