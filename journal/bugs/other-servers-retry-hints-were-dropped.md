@@ -6,11 +6,10 @@
 
 **Cause.** Only refusals were passed on.
 
-**Fix.** Look-ups of aliases and profiles pass on 429 and 503. The 502 of a plain join, a knock, a leave or an invite has the soonest hint of the servers that were asked, of at most a minute.
+**Fix.** Look-ups of aliases and profiles pass on 429 and 503. The 502 of a join, a knock, a leave or an invite has the soonest hint of the servers that were asked, of at most a minute.
 
 **Test.** The scenarios `synapse-s-rate-limit-on-aliases-is-a-wait` and `join-through-a-busy-contact-has-a-retry-hint`.
 
 **Cost.** A client can tell a busy server from a silent one.
 
-**Still open.** A verified join's 502 has no hint, so the second scenario is expected to fail. The attempt also gave one for a contact that never answers,
-which `no_referral_stands_in_for_a_contact_that_has_never_answered` forbids, and was undone.
+**What failed.** The first fix for a verified join also gave a hint for a contact that never answers, which `no_referral_stands_in_for_a_contact_that_has_never_answered` forbids. Now only a contact that has answered counts.

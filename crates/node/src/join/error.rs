@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use roomstate_federation::MatrixError;
-use roomstate_protocol::join::NotJoined;
+use roomstate_protocol::join::{Failure, NotJoined};
 
 use super::MAX_CONTACTS;
 use crate::{JobError, errors};
@@ -89,6 +89,13 @@ fn response_for(outcome: &NotJoined, message: String) -> MatrixError {
     } else if let Some(refusal) = &outcome.refusal {
         error.status = StatusCode::from_u16(refusal.status).unwrap_or(error.status);
         error.errcode = refusal.errcode.clone().into();
+    } else {
+        // Only a contact that has answered has promised anything.
+        let hints = outcome.contacts.iter().filter_map(|(_, failure)| match failure {
+            Failure::Busy(_, hint) => Some(*hint),
+            _ => None,
+        });
+        error = error.with_soonest_retry(hints);
     }
     let events = Vec::from_iter(outcome.maybe_saved.iter().map(|join| join.id().to_string()));
     if events.is_empty() { error } else { error.with("maybe_saved", events) }
