@@ -12,5 +12,6 @@
 
 **Cost.** A user's later message can reach the room before an earlier one.
 
-**What no fix can do.** An acknowledged state event still holds the member up. Its holders may be gone or only cut off, and the member hears the same in both cases. Going on
-[would answer from before that write](a-new-resident-lacked-its-own-acknowledged-event.md), so only the operator can give it up.
+**State events** cannot be set aside, since going on [would answer from before that write](a-new-resident-lacked-its-own-acknowledged-event.md). The member keeps [signed copies](a-vanished-witness-pins-a-restarted-member.md) of
+their ancestors instead, and gives those to the other witnesses. The scenario is `member-talks-on-although-its-state-event-s-parent-has-vanished`.
+Without such copies, as when its only witness has gone, only the operator can give the event up.

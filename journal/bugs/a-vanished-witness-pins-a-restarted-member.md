@@ -10,11 +10,15 @@ It restarted, and 100 seconds later still lacked a new message of the other two 
 **Fix.** The member stores the last heads that may have brought a ban, and asks witnesses about those. An invite no longer counts as a ban, and nor does a move to another branch all of whose new events are known.
 The member then moved, but its gap never closed, since no witness could say what the vanished heads led to. So after a failed page, those heads from before a gap that the present ones do not lead to give way to their parents.
 
-If the vanished heads did bring a ban, only the operator can decide. Take two runs in which the member shows a ban that only one witness and its feeder have, and then hears from neither. In one they are gone, and the member should
-follow the others. In the other they are cut off, for however long, and come back with the ban, which the member must not have dropped. It has heard the same in both. So it keeps the ban and says that it is stale.
-It does the same if their last frame left events out, since a ban may be among those. A ban that the others have too [does not keep it](a-vanished-message-pinned-a-member-to-a-ban-that-all-had.md).
+If the vanished heads did bring a ban, the member must keep it, since its holders may only be cut off. We had taken that for a proof that it must stay stale. But it can pass the ban on, which is right in both cases.
+Frames have no signatures, so `member/spare_copies.rs` fetches those of a restriction's 100 newest ancestors if enough witnesses lack it. Once the member is read-only, it sends them to a signer that has everything below them.
+The copies are stored redacted, and get their content from the timeline, so that they keep no erased words.
+A ban that the others have too [does not keep it](a-vanished-message-pinned-a-member-to-a-ban-that-all-had.md).
 
 **Test.** `member_safety::a_member_leaves_heads_without_a_ban_that_have_vanished_with_their_witness`. `a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_longer_named` guards the other side.
-`vanished-ban-pins-no-restarted-member`, in `tools/known-issues`, shows the wait that is left, as a stated limit.
+The scenario `vanished-ban-pins-no-restarted-member`.
 
-**Cost.** A new field in a member's stored progress.
+**Cost.** A new field in a member's stored progress, and a new table that an earlier version ignores. With a threshold of at most half of the witnesses, a question to each for every batch of restrictions, and a page of events while one is silent.
+
+**Still open.** The member stays stale if the holders go before it has the copies, or if their branch is longer than those. `vanished-ban-on-a-long-branch-pins-no-restarted-member` is expected to fail.
+A member on a room's notaries keeps no copies, since a notary may have been removed on that branch.

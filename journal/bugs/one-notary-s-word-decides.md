@@ -8,15 +8,20 @@ with another event. And a join was verified on the first notary's statement, als
 **Cause.** A member on the room's notaries has a threshold of one, so that it keeps working on either side of a partition.
 
 **Fix.** Notaries that go back to one key of the create event are a family, and none counts for a sender or a feeder of its own family.
-An acknowledgement needs a second server, which may be any resident: a member that is fed always has one. A join, and each question, waits for a second family, and goes on without it only if that
-is silent or down. Notaries that differ lead to the history. A listed transaction's event must be the member's own, and bear that transaction.
+An acknowledgement needs a second server, which may be any resident: a member that is fed always has one. A join needs a second family, unless all others say that they are not in the room, and checks the history without one. Each question waits for a second family, and goes on without it only if that
+is silent or down. That includes the lists of bans to renew and of events for the policy server. One notary that calls an event invalid drops no acknowledged one.
+The create event's notaries come before all appointees among the 16 that are asked. Notaries that differ lead to the history. A listed transaction's event must be the member's own, and bear that transaction.
 
-**Test.** `join::tests::notaries` and `keys::families` in `protocol`. The scenarios `one-notary-s-word-does-not-acknowledge-an-event`,
-`one-notary-cannot-tell-a-member-that-a-banned-user-s-message-is-an-old-one` and `one-notary-cannot-pass-another-event-off-as-a-retry-s`.
+**Test.** `join::tests::notaries` and `keys::families` in `protocol`, and the `refused join` of `simulate --notaries`. The scenarios `one-notary-s-word-verifies-no-join-while-the-others-are-silent`, `one-notary-s-word-does-not-acknowledge-an-event`,
+`one-notary-cannot-have-an-acknowledged-message-dropped`, `one-notary-cannot-hide-a-ban-from-its-renewal`,
+`one-notary-cannot-tell-a-member-that-a-banned-user-s-message-is-an-old-one` and `one-notary-cannot-pass-another-event-off-as-a-retry-s`. None covers the policy server's lists, or the order of the 16.
 
-**Cost.** A round trip for each send and each question. A join takes three seconds longer beside a notary that drops packets. A member that reaches nothing but one notary acknowledges nothing, where it
+**Cost.** A round trip for each send and each question. With only one of several families in reach, a join takes as long as the history, and 15 seconds more if the others drop packets. Such a member had no notary to spare, and fetched the history anyway. A member that reaches nothing but one notary acknowledges nothing, where it
 used to for 30 seconds. One lying notary can make a member's pages fail until it has recomputed the room.
 
-**What failed.** A threshold of two was reasoned through, and not built. It would end the fast join and all sends on each side of a partition that parts the notaries.
+**What failed.** At first a join went on after three seconds without the second notary, and at once if that was down or lacked the join's parents. Liars can bring all of that about. Our reason was that a notary can forge the history too.
+But a forged history has a true state, on which every server with those events agrees, and a false statement has none. Two simulations demanded such a join. The one with liars now demands its refusal, and has two lying notaries where it needs a false join. In the one with partitions, the contact is a third notary.
 
-**What no fix can do.** Two keys in the create event may have one operator, and a notary that is cut off cannot object. Checking the history would not help against such a notary either, since it can forge that.
+A threshold of two for the feed was reasoned through, and not built. It would end all sends on each side of a partition that parts the notaries.
+
+**What no fix can do.** Two keys in the create event may have one operator, and a room may have only one notary.

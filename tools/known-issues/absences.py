@@ -1,34 +1,83 @@
 """Nobody is there who could tell a server the truth."""
 import time
 
-from lib.federation import Server, in_room, require_alike, start_all
+from lib.federation import Server, escape, in_room, require_alike, start_all
+from lib.joins import files_with
 from lib.members import Front, Links, Room
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit, throughout, within
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, throughout, within
 
 STREAMED = ("history", "log", "packed", "chunk")  # a `Front` must give these a length
 
 
-def vanished_ban_pins_no_restarted_member():
-    """A member trusts one of three witnesses. Cut off with W2 and its feeder, it moves to a ban that only those have, and both vanish.
-    After a restart it must follow the other two witnesses again. In the control it moves to a join."""
-    room = Room("F G")
-    feeder, witness = room.others[0], room.witnesses[1]
-    with set_up():
-        require_alike(room.residents, room.id, room.set_levels(users={feeder.user: 50}))
-        member = room.let_in(room.newcomer(["--threshold=1"]))
-        room.links.cut_off(member, feeder, witness)
+class FarSide(Room):
+    """A member trusts one of three witnesses, and is cut off with W2 and its feeder."""
+
+    @set_up()
+    def __init__(self):
+        super().__init__("F G")
+        self.feeder = self.others[0]
+        self.member = self.newcomer(["--threshold=1"])
+        require_alike(self.residents, self.id, self.set_levels(users={self.feeder.user: 50, self.member.user: 50}))
+        self.let_in(self.member)
+        self.links.cut_off(self.member, self.feeder, self.witnesses[1])
         time.sleep(1)
+
+    def vanish(self, event):
+        """Those two go for good, once the member has the signature of an event, or has had time to get that."""
+        signatures = self.feeder.ok("an event", in_room(self.id, f"events/{escape(event)}")).json["signatures"]
+        within(20, lambda: files_with(self.member, *signatures[self.feeder.name].values()))
+        self.feeder.kill()
+        self.witnesses[1].kill()
+
+
+def follow_after_a_vanished_ban(messages_before):
+    room = FarSide()
+    member, feeder = room.member, room.feeder
+    with set_up():
+        for _ in range(messages_before):
+            feeder.say(room.id)
         user, membership = f"@other:{feeder.name}", "join" if CONTROL else "ban"
-        feeder.set_membership(room.id, user, membership)
+        change = feeder.set_membership(room.id, user, membership)
         eventually(40, lambda: require(member.membership(room.id, user) == membership, f"the member lacks the {membership}"))
-        time.sleep(3)
-    for server in witness, feeder, member:
-        server.kill()
+        room.vanish(change)
+    member.kill()
     member.start()
     room.links.heal()
     event = room.admin.say(room.id)
-    is_shown = within(60, lambda: event.encode() in member.call(in_room(room.id, "timeline?limit=50")).body)
-    require(is_shown, f"after 60 s the member lacks a new message, and says stale: {room.standing(member).get('stale')}")
+    is_shown = within(45, lambda: event.encode() in member.call(in_room(room.id, "timeline?limit=50")).body)
+    require(is_shown, f"after 45 s the member lacks a new message, and says stale: {room.standing(member).get('stale')}")
+    eventually(20, lambda: require(CONTROL or member.membership(room.id, user) == room.admin.membership(room.id, user) == "ban", "the ban is lost"))
+
+
+@must_hold
+def vanished_ban_pins_no_restarted_member():
+    """The member moves to a ban that only those two have, and both vanish. After a restart it must follow the other two witnesses
+    again, and keep the ban. In the control it moves to a join."""
+    follow_after_a_vanished_ban(0)
+
+
+def vanished_ban_on_a_long_branch_pins_no_restarted_member():
+    """The same, but 120 messages have vanished with the ban."""
+    follow_after_a_vanished_ban(120)
+
+
+@must_hold
+def member_talks_on_although_its_state_event_s_parent_has_vanished():
+    """The member sets the topic after a message that only those two have, and both vanish. It must get the topic into the room, and
+    talk on. In the control the partition heals first."""
+    room = FarSide()
+    member = room.member
+    with set_up():
+        last = room.feeder.say(room.id)
+        require(within(60, lambda: last.encode() in member.state(room.id).body), "the message does not become the member's head")
+        topic = member.send(room.id, "m.room.topic", {"topic": "acknowledged"}, state_key="")
+        if CONTROL:
+            room.links.heal()
+            require_alike(room.residents, room.id, topic, 60)
+        room.vanish(last)
+    room.links.heal()
+    require(within(60, lambda: room.admin.state(room.id, topic).status == 200), "after 60 s the room lacks the acknowledged topic")
+    require_alike([room.admin], room.id, member.say(room.id, patience=30))
 
 
 @must_hold
@@ -66,4 +115,5 @@ def lying_contact_has_no_sound_join_withdrawn():
     throughout(50, check)
 
 
-run([vanished_ban_pins_no_restarted_member, lying_contact_has_no_sound_join_withdrawn], seconds=150)
+run([vanished_ban_pins_no_restarted_member, vanished_ban_on_a_long_branch_pins_no_restarted_member,
+     member_talks_on_although_its_state_event_s_parent_has_vanished, lying_contact_has_no_sound_join_withdrawn], seconds=200)

@@ -134,6 +134,7 @@ def late_decline_spares_a_newer_invite_and_its_join():
     throughout(10, lambda: require(ada.membership(room, bob) == "join", "the old decline ends the join"))
 
 
+@must_hold
 def join_through_a_busy_contact_has_a_retry_hint():
     """Bob accepts an invite while its server says 503. In the control it answers."""
     _, bob, room, _ = invite_behind_a_front()

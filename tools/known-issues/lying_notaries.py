@@ -15,6 +15,7 @@ from lib.federation import (
 from lib.hostile import Hostile, canonical, event_id
 from lib.joins import (
     NotarisedRoom,
+    entry,
     join_status,
     name_witnesses,
     try_send,
@@ -82,6 +83,60 @@ def one_notary_cannot_double_a_member_s_message():
     time.sleep(3)
     count = room.admin.export(room.id).count(b"only once")
     require(count <= 1, f"one txn_id has made {count} events, with the answers {[it.status for it in replies]}")
+
+
+@must_hold
+def one_notary_cannot_have_an_acknowledged_message_dropped():
+    """A notary and the feeder say that they have saved a message, and have not. That notary then calls it invalid, while the other two
+    take nothing. Once those do, it must reach the room. In the control the notary only refuses it."""
+    room, refusals, phase = NotarisedRoom(), [], {"is": "honest"}
+    member, liar, feeder = room.newcomer(), room.witnesses[2], room.others[0]
+
+    def meddle(server, endpoint):
+        if phase["is"] == "pretending" and server is feeder and endpoint == "ancestry":
+            return 200, b"[]"
+        if endpoint != "deliver" or phase["is"] == "honest":
+            return None
+        if server is not liar:
+            return 403, b"{}"
+        if phase["is"] == "pretending":
+            return 200, b'{"saved":1}'
+        refusals.append(server)
+        return 200, json.dumps({"saved": 0, "refusal": "no", "is_invalid": not CONTROL}).encode()
+    with set_up():
+        for server in room.residents:
+            Front(room.links, member, server).meddle = lambda endpoint, *_, server=server: meddle(server, endpoint)
+        room.let_in(member)
+        phase["is"] = "pretending"
+        message = member.say(room.id, txn_id="a", patience=30)
+        phase["is"] = "refusing"
+        require(within(60, lambda: refusals), "the message is not offered again")
+        within(15, lambda: len(refusals) > 1)
+        phase["is"] = "honest"
+    require(within(60, lambda: content_of(room.admin, room.id, message)), "the acknowledged message never reaches the room")
+
+
+@must_hold
+def one_notary_cannot_hide_a_ban_from_its_renewal():
+    """A member's user demotes a moderator, whose ban it must send again. The first notary that is asked for that moderator's bans
+    lists none, and the others are a little slower. In the control it is honest."""
+    room, first = NotarisedRoom(), {}
+    member, moderator, troll = room.newcomer(), room.others[0], "@troll:elsewhere.example"
+
+    def meddle(notary, endpoint):
+        if endpoint == "banned" and not CONTROL:
+            return (200, b"[]") if first.setdefault("liar", notary) is notary else time.sleep(0.05)
+    with set_up():
+        for notary in room.witnesses:
+            Front(room.links, member, notary).meddle = lambda endpoint, *_, notary=notary: meddle(notary, endpoint)
+        require_alike(room.residents, room.id, room.set_levels(users={member.user: 100, moderator.user: 50}))
+        require_alike(room.residents, room.id, moderator.set_membership(room.id, troll, "ban"))
+        room.settle()
+        room.let_in(member)
+        content = entry(room.admin, room.id, "m.room.power_levels").json["event"]["content"] | {"users": {member.user: 100}}
+        member.send(room.id, "m.room.power_levels", content, state_key="")
+    sender = lambda: entry(room.admin, room.id, "m.room.member", troll).json["event"]["sender"]
+    require(within(30, lambda: sender() == member.user), "the ban is not sent again")
 
 
 @set_up()
@@ -199,6 +254,7 @@ def one_notary_cannot_keep_a_member_s_user_from_scrolling():
     require(False, f"after a minute a page still gets {page}, at stage {join_status(member, room.id).get('stage')}")
 
 
+@must_hold
 def member_of_one_family_of_notaries_can_spare_any_server():
     """A room's only notary has appointed two more. The one other resident dies, and the member's user must still be able to talk.
     In the control an appointed notary dies."""
@@ -221,10 +277,24 @@ def member_of_one_family_of_notaries_can_spare_any_server():
     require(sent.status == 200, f"with all three notaries up, a send still gets {sent} after 20 s")
 
 
+@must_hold
+def one_notary_s_word_verifies_no_join_while_the_others_are_silent():
+    """A newcomer reaches its contact and one of three notaries. It must check the history. In the control it reaches two."""
+    room = NotarisedRoom()
+    member = room.newcomer()
+    room.links.separate([member], room.witnesses[1 + CONTROL:])
+    join = member.start().join(room.id, room.others, patience=60)
+    require(join.reached("verified"), f"it cannot join: {join}")
+    require(join.last["basis"] == ("witnesses" if CONTROL else "history"), f"the join rests on {join.last.get('witnesses', 'the history')}")
+
+
 run([
+    one_notary_s_word_verifies_no_join_while_the_others_are_silent,
     denied_server_gets_no_message_of_a_member,
     one_notary_cannot_silence_a_member,
     one_notary_cannot_double_a_member_s_message,
+    one_notary_cannot_have_an_acknowledged_message_dropped,
+    one_notary_cannot_hide_a_ban_from_its_renewal,
     one_notary_cannot_have_a_member_erase_the_owner_s_message,
     one_notary_s_endless_list_silences_no_member,
     one_notary_cannot_keep_a_member_s_user_from_scrolling,

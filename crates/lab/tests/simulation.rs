@@ -47,6 +47,7 @@ fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
         "true join on history",
         "false join",
         "lost join",
+        "refused join",
         "stayed a member",
     ] {
         assert!(summary["faults"][outcome].as_u64() > Some(0), "{outcome}: {summary}");

@@ -404,6 +404,10 @@ fn a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_long
     let far = harbor.residents[3..].iter().chain([&member]);
     harbor.network.split(far.map(|node| node.name.as_str()));
     let feeder = &harbor.residents[4];
+    // More than the member keeps copies of, so that it cannot pass the ban on.
+    (0..110).for_each(|_| _ = harbor.say(feeder, "bot", "lost"));
+    let last = harbor.say(feeder, "bot", "lost");
+    eventually(|| harbor.get(&member, "state")["heads"] == json!([last]));
     let ban = harbor.change(feeder, "bot", &feeder.user("spammer"), "ban");
     eventually(|| harbor.get(&member, "state")["heads"] == json!([ban]));
 

@@ -19,7 +19,7 @@ use crate::room_path;
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
-const MAX_ANSWER_BYTES: usize = 64 << 10;
+pub(super) const MAX_ANSWER_BYTES: usize = 64 << 10;
 /// How often notaries that differ are asked. An event may be on its way to one of them.
 const ROUNDS: usize = 3;
 
@@ -103,7 +103,7 @@ impl Inner {
     }
 
     /// The first answer that `threshold` witnesses give alike.
-    pub(super) async fn agreed_answer<Response: DeserializeOwned, T: PartialEq>(
+    pub(super) async fn agreed_answer<Response: DeserializeOwned + Send, T: PartialEq>(
         &self,
         endpoint: &str,
         body: &(impl Serialize + Sync),
@@ -113,7 +113,7 @@ impl Inner {
     }
 
     /// The same with those who gave it. A notary's answer does not count while another contradicts it.
-    async fn ask_witnesses_alike<Response: DeserializeOwned, T: PartialEq>(
+    async fn ask_witnesses_alike<Response: DeserializeOwned + Send, T: PartialEq>(
         &self,
         first: (&[ServerName], Duration),
         (endpoint, body): (&str, &(impl Serialize + Sync)),

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use futures::TryFutureExt;
 use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::BannedRequest;
 
-use super::residents::Miss;
 use super::{Member, MemberError, TIMERS};
 
 /// Enough for some 400,000 user IDs.
@@ -41,18 +42,9 @@ impl Member {
         at: &At,
         sender: Option<&str>,
     ) -> Result<Vec<String>, MemberError> {
-        let ask = async |witness: ServerName| {
-            self.require_voice(&witness).await?;
-            self.ask_for_banned(witness, at, sender).await
-        };
-        let (mut users, mut witnesses) = (BTreeSet::new(), Vec::from_iter(self.witnesses()));
-        for _ in 0..self.policy.threshold() {
-            let (witness, listed) =
-                self.ask_in_order(witnesses.clone(), TIMERS.feed.member_hedge, ask).await?;
-            witnesses.retain(|name| *name != witness);
-            users.extend(listed);
-        }
-        Ok(users.into_iter().collect())
+        let ask = |witness| self.ask_for_banned(witness, at, sender);
+        let lists = self.answers_of_enough(self.policy.threshold(), ask).await?;
+        Ok(BTreeSet::from_iter(lists.into_iter().flatten()).into_iter().collect())
     }
 
     /// All banned users, by one resident's word. In a heal all members ask, so the witnesses are spared.
@@ -61,7 +53,7 @@ impl Member {
         at: &At,
     ) -> Result<Vec<String>, MemberError> {
         let residents = self.before_witnesses(self.contacts.lock().for_a_gap());
-        let ask = |resident| self.ask_for_banned(resident, at, None);
+        let ask = |resident| self.ask_for_banned(resident, at, None).err_into();
         Ok(self.ask_in_order(residents, TIMERS.feed.member_gap_hedge, ask).await?.1)
     }
 
@@ -70,9 +62,9 @@ impl Member {
         server: ServerName,
         at: &At,
         sender: Option<&str>,
-    ) -> Result<Vec<String>, Miss> {
+    ) -> Result<Vec<String>, ClientError> {
         let request = BannedRequest { at: at.clone().into(), sender: sender.map(Into::into) };
         let request = self.post(&server, "banned", &request).max_response_bytes(MAX_LIST_BYTES);
-        Ok(request.send().await?.json().await?)
+        request.send().await?.json().await
     }
 }

@@ -67,6 +67,7 @@ impl View {
             Restrictions::Beside(_) | Restrictions::Unknown => self.progress.head_ids(),
         };
         if ban_heads != *before {
+            self.note_unspread(&ban_heads);
             (self.progress.ban_heads, self.ban_holders) = (ban_heads, BanHolders::default());
         }
         signers.into_iter().for_each(|signer| self.ban_holders.add(signer, now().time));
@@ -90,11 +91,15 @@ impl Member {
 
     /// A witness answers about the ancestry of events once it has resolved them. Unlike a statement,
     /// that costs it no merge.
-    async fn ask_whether_it_holds(self, witness: ServerName, heads: Vec<EventId>) {
+    pub(super) async fn is_held_by(&self, witness: &ServerName, events: &[EventId]) -> bool {
         let question =
-            AncestryRequest { events: Vec::new(), of: heads.clone(), of_first_loss: false };
-        let request = self.post(&witness, "ancestry", &question).timeout(TIMERS.feed.feed_trial);
-        if request.send().await.is_ok() {
+            AncestryRequest { events: Vec::new(), of: events.into(), of_first_loss: false };
+        let request = self.post(witness, "ancestry", &question).timeout(TIMERS.feed.feed_trial);
+        request.send().await.is_ok()
+    }
+
+    async fn ask_whether_it_holds(self, witness: ServerName, heads: Vec<EventId>) {
+        if self.is_held_by(&witness, &heads).await {
             let add = move |_: &Inner, _: &mut Database, view: &mut View| {
                 if view.progress.ban_heads == heads {
                     view.ban_holders.add(witness, now().time);
@@ -102,6 +107,8 @@ impl Member {
                 Ok(())
             };
             let _ = self.write(add).await;
+        } else if self.status().read_only {
+            Box::pin(self.offer_spare_copies(witness)).await;
         }
     }
 }

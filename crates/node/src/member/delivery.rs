@@ -8,7 +8,7 @@ use std::io;
 use rand::SeedableRng;
 use roomstate_certificate::At;
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::{Delivery, Receipt};
 use roomstate_protocol::{Backoff, Random};
@@ -154,12 +154,13 @@ impl Member {
                     let alike = refusals.iter().filter(|it| it.1.event == refusal.event);
                     let refusers = Vec::from_iter(alike.clone().map(|it| it.0.clone()));
                     let is_invalid = alike.clone().all(|it| it.1.is_invalid);
-                    let outcome = Outcome::Refused(Refusal { is_invalid, ..refusal });
+                    let outcome = |is_invalid| Outcome::Refused(Refusal { is_invalid, ..refusal });
                     if self.policy.acknowledge(&refusers) {
-                        return Ok(outcome);
+                        return Ok(outcome(is_invalid));
                     }
-                    // One notary's refusal counts only once all the others have failed.
-                    unseconded = self.policy.is_met_by(&refusers).then_some(outcome);
+                    // One notary's refusal counts only once all the others have failed, and drops nothing that was
+                    // acknowledged.
+                    unseconded = self.policy.is_met_by(&refusers).then(|| outcome(false));
                     requests.ask_the_rest();
                 }
                 Some((witness, Err(error))) => {
@@ -205,7 +206,11 @@ impl Member {
 
     /// It is a write, so that no event is given up while it is being acknowledged.
     async fn note_saved(&self, by: ServerName, events: &[Outgoing]) -> Result<(), MemberError> {
-        let ids = Vec::from_iter(lacked_by(&by, events).iter().map(|event| event.pdu.id()));
+        let new = lacked_by(&by, events).iter().map(|event| &event.pdu);
+        let ids = Vec::from_iter(new.clone().map(Pdu::id));
+        let has_entry = new.clone().any(|it| it.state_key().is_some() && it.id() != self.join());
+        let cited =
+            Vec::from_iter(new.flat_map(Pdu::prev_events).copied().filter(|it| !ids.contains(it)));
         if ids.is_empty() {
             return Ok(());
         }
@@ -213,6 +218,9 @@ impl Member {
             for event in view.outbox.iter_mut().filter(|it| ids.contains(&it.pdu.id())) {
                 event.saved_by.retain(|name| *name != by);
                 event.saved_by.push(by.clone());
+            }
+            if has_entry {
+                view.note_unspread(&cited);
             }
             Ok(())
         })

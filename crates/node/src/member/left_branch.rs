@@ -18,7 +18,7 @@ const MOST_BYTES: usize = 32 << 20;
 /// What Matrix allows in one transaction, and in one page of `backfill`.
 const PER_TRANSACTION: usize = 50;
 const PER_PAGE: usize = 100;
-const MOST_STARTS: usize = 10;
+pub(super) const MOST_STARTS: usize = 10;
 
 #[derive(Deserialize)]
 struct Page {
@@ -45,7 +45,7 @@ impl Member {
     async fn fetch_left_branch(&self, events: &[Pdu]) -> Result<Vec<Pdu>, MemberError> {
         let (heads, mut seen) = (self.heads(), BTreeSet::from_iter(events.iter().map(Pdu::id)));
         let mut wanted = Vec::from_iter(events.iter().flat_map(Pdu::prev_events).copied());
-        let (mut found, mut bytes, mut page) = (BTreeMap::new(), 0, BTreeMap::<_, Pdu>::new());
+        let (mut found, mut bytes, mut page) = (BTreeMap::new(), 0, self.spare_copies().await?);
         wanted.retain(|id| seen.insert(*id));
         loop {
             let cited = page.values().flat_map(Pdu::prev_events).chain(&wanted);
@@ -78,7 +78,7 @@ impl Member {
     }
 
     /// Some of the events `from` and their ancestors, with signatures. The witnesses check those.
-    async fn signed_page(
+    pub(super) async fn signed_page(
         &self,
         holder: ServerName,
         from: &[EventId],
@@ -98,7 +98,11 @@ impl Member {
         }
     }
 
-    async fn push(&self, witness: &ServerName, events: &[Pdu]) -> Result<(), ClientError> {
+    pub(super) async fn push(
+        &self,
+        witness: &ServerName,
+        events: &[Pdu],
+    ) -> Result<(), ClientError> {
         for events in events.chunks(PER_TRANSACTION) {
             self.require_reader(witness).await?;
             let pdus = events.iter().map(Raw::from).collect();

@@ -52,6 +52,7 @@ mod restored;
 mod second_look;
 mod second_opinion;
 mod sending;
+mod spare_copies;
 mod suspects;
 mod timeline;
 mod transactions;
@@ -224,6 +225,8 @@ struct View {
     owed: usize,
     /// The version of the list of events that need a second look, unless that is known to need none now.
     second_looks: Option<u64>,
+    /// Events whose ancestors may need [spare copies](spare_copies), newest first.
+    unspread: Vec<EventId>,
 }
 
 /// How this server stands in a room of which it is a member.
@@ -495,6 +498,7 @@ impl Members {
             outbox,
             owed: 0,
             second_looks: None,
+            unspread: Vec::new(),
         }
     }
 
@@ -534,6 +538,7 @@ impl View {
             outbox,
             owed: 0,
             second_looks: None,
+            unspread: Vec::new(),
         }
     }
 }
@@ -777,6 +782,7 @@ impl Member {
                 () = owed::keep_watch(&member) => {}
                 () = parents::keep_confirming(&member) => {}
                 () = second_look::keep_looking(&member) => {}
+                () = spare_copies::keep_copying(&member) => {}
             }
         };
         self.spawn(taking_part);

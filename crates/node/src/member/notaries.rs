@@ -88,7 +88,7 @@ fn shows_following(Signed { statement, signature }: &Signed, believed: &Believed
 }
 
 impl Member {
-    /// Whether any one server could fail, and leave this member a notary and another resident as its feeder.
+    /// Whether any one server could fail, and leave this member a notary and a feeder outside its family.
     /// Only notaries count that show, within a while, that they follow the room.
     pub(crate) async fn has_spare_notary(&self) -> bool {
         let asking = async {
@@ -109,17 +109,20 @@ impl Member {
         let (at, timeout) = (&believed.at(), TIMERS.feed.member_stale);
         let inquiry = Inquiry { room_id: self.room_id(), at, via: "", timeout };
         let mut replies = self.policy.client.ask_all(Vec::from_iter(self.witnesses()), inquiry);
-        let (mut signers, mut possible) = (Vec::new(), self.witnesses().count());
+        let (mut signers, mut possible) = (Vec::new(), Vec::from_iter(self.witnesses()));
         while let Some((name, reply)) = replies.next().await {
             match reply {
                 Ok(reply) if shows_following(&reply.signed, &believed) => signers.push(name),
-                Err(ClientError::Refused(it)) if it.retry_after().is_none() => possible -= 1,
+                Err(ClientError::Refused(it)) if it.retry_after().is_none() => {
+                    possible.retain(|it| *it != name)
+                }
                 _ => {}
             }
-            let has_other = self.residents().iter().any(|it| !self.policy.witnesses().contains(it));
-            let needed = if has_other { 2 } else { 3 };
-            if signers.len() >= needed || possible < needed {
-                return Some(signers.len() >= needed);
+            let mut others = self.residents();
+            others.retain(|it| !self.policy.witnesses().contains(it));
+            let are_enough = |notaries| self.policy.families.can_spare_any(notaries, &others);
+            if are_enough(&signers) || !are_enough(&possible) {
+                return Some(are_enough(&signers));
             }
         }
         None

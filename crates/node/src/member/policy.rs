@@ -18,7 +18,6 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::entries::Row;
-use super::quorum::Requests;
 use super::{Member, MemberError, TIMERS, View};
 use crate::policy_server::{
     Approval, Need, POLICY_TYPES, PolicyServer, Question, is_judged, is_policy_entry,
@@ -268,21 +267,12 @@ impl Member {
         Ok(self.ask_residents(&[], |it| self.answer_of(it, endpoint, body).err_into()).await?.1)
     }
 
-    /// The answers of `threshold` witnesses, of which one is honest. They need not be alike.
-    async fn witness_answers<T: DeserializeOwned>(
+    async fn witness_answers<T: DeserializeOwned + Send>(
         &self,
         endpoint: &str,
         body: &(impl Serialize + Sync),
     ) -> Result<Vec<T>, MemberError> {
-        let trusted = self.witnesses().filter(|it| !self.services.convictions.is_convicted(it));
-        let requests = Requests::new(trusted.collect(), usize::MAX, |witness| async move {
-            self.require_voice(&witness).await?;
-            self.answer_of(witness, endpoint, body).await
-        });
-        let answers = requests.until_alike(self.policy.threshold(), |_, _| true).await;
-        let silence =
-            || MemberError::unanswered("too few of this server's witnesses have answered");
-        answers.map(|(last, others)| others.into_iter().chain([last]).collect()).ok_or_else(silence)
+        self.answers_of_enough(usize::MAX, |it| self.answer_of(it, endpoint, body)).await
     }
 
     async fn answer_of<T: DeserializeOwned>(

@@ -9,6 +9,7 @@
 //! | `member own copies` | an event ID | an event of ours that they lead to |
 //! | `member own order` | a number | the ID of such an event |
 //! | `member second looks` | an event ID | why it is to be judged again |
+//! | `member spare copies` | an event ID | that event, redacted and signed, if some witnesses may lack it |
 //! | `member forgotten` | the ID of an event that has left the timeline | |
 //! | `member forgotten order` | a slot | that event's time and ID |
 //! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
@@ -44,6 +45,7 @@ pub(super) const OWN_ORDER: &str = "member own order";
 pub(super) const FORGOTTEN: &str = "member forgotten";
 pub(super) const FORGOTTEN_ORDER: &str = "member forgotten order";
 pub(super) const SECOND_LOOKS: &str = "member second looks";
+pub(super) const SPARE_COPIES: &str = "member spare copies";
 pub(super) const OWN_JOINS: &str = "member own joins";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
@@ -320,7 +322,8 @@ impl Tables {
 
     /// Deletes the timeline, and all that is known of its earlier events.
     pub fn erase_timeline(self, database: &mut Database) -> io::Result<()> {
-        let tables = [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER, SECOND_LOOKS];
+        let tables =
+            [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER, SECOND_LOOKS, SPARE_COPIES];
         tables.into_iter().try_for_each(|table| self.clear(database, table))
     }
 

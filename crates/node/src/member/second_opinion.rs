@@ -3,11 +3,8 @@
 //! An acknowledgement always needs a second server. An answer needs a second notary unless all others are
 //! silent, since each side of a partition must go on.
 
-use std::time::Duration;
-
 use futures::FutureExt;
 use futures::future::select_ok;
-use roomstate_certificate::Policy;
 use roomstate_event::{ServerName, server_of};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::wire::{AncestryRequest, JoinedUserRequest};
@@ -17,42 +14,77 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
+use super::ancestry::MAX_ANSWER_BYTES;
 use super::outgoing::Outgoing;
+use super::quorum::Requests;
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS};
+use crate::JobError;
 use crate::rooms::{acl_allows, membership_of};
-use crate::{JobError, room_path};
 
 /// Notaries that differ in so many periods of `member_patience`, with no long calm between them, do not merely lag.
 const LASTING_PERIODS: usize = 3;
 
 impl Inner {
     /// What a notary of another family than the `first` answers, if one does so soon.
-    pub(super) async fn second_answer<Response: DeserializeOwned>(
+    async fn second_opinion<T: Send, F: Future<Output = Result<T, ClientError>> + Send>(
+        &self,
+        first: &ServerName,
+        ask: impl Fn(ServerName) -> F + Sync,
+    ) -> Option<T> {
+        (self.chosen_by() == ChosenBy::Room).then_some(())?;
+        let others = self.witnesses().filter(|it| self.policy.families.are_independent(first, it));
+        let (others, silent) = (Vec::from_iter(others), &self.services.silent_notaries);
+        let patience = match others.iter().all(|it| silent.contains(it)) {
+            true => TIMERS.join.join_doubt,
+            false => TIMERS.feed.member_gap_hedge,
+        };
+        let asking = Requests::new(others.clone(), usize::MAX, |notary| async {
+            self.require_voice(&notary).await?;
+            ask(notary).await
+        });
+        let answered = timeout(patience, asking.until_alike(1, |_, _| true)).await;
+        if answered.is_err() {
+            others.iter().for_each(|it| silent.note(it));
+        }
+        Some(answered.ok()??.0)
+    }
+
+    /// The same for a request with a short answer.
+    pub(super) async fn second_answer<Response: DeserializeOwned + Send>(
         &self,
         first: &ServerName,
         (endpoint, body): (&str, &(impl Serialize + Sync)),
     ) -> Option<Response> {
-        (self.chosen_by() == ChosenBy::Room).then_some(())?;
-        let others = self.witnesses().filter(|it| self.policy.families.are_independent(first, it));
-        let others = Policy::new(Vec::from_iter(others), 1).ok()?;
-        let silent = &self.services.silent_notaries;
-        let patience = match others.witnesses().iter().all(|it| silent.contains(it)) {
-            true => TIMERS.join.join_doubt,
-            false => TIMERS.feed.member_gap_hedge,
+        let ask = |notary| async move {
+            let request = self.post(&notary, endpoint, body).max_response_bytes(MAX_ANSWER_BYTES);
+            request.send().await?.json().await
         };
-        let asking = self.services.ask_until_alike(
-            (&others, Some(self)),
-            (&[], Duration::ZERO),
-            (room_path(self.create.room_id(), endpoint), body),
-            |_, response| response,
-            |_, _| true,
-        );
-        let answered = timeout(patience, asking).await;
-        if answered.is_err() {
-            others.witnesses().iter().for_each(|it| silent.note(it));
-        }
-        Some(answered.ok()?.ok()?.0)
+        self.second_opinion(first, ask).await
+    }
+
+    /// The answers of `threshold` witnesses, of which one is honest, and a [second](Self::second_opinion) notary's.
+    /// They need not be alike. So many witnesses are asked `at_once`.
+    pub(super) async fn answers_of_enough<
+        T: Send,
+        F: Future<Output = Result<T, ClientError>> + Send,
+    >(
+        &self,
+        at_once: usize,
+        ask: impl Fn(ServerName) -> F + Sync,
+    ) -> Result<Vec<T>, MemberError> {
+        let requests = Requests::new(self.witnesses().collect(), at_once, |witness| async {
+            self.require_voice(&witness).await?;
+            Ok((witness.clone(), ask(witness).await?))
+        });
+        let requests = requests.hedging_after(TIMERS.feed.member_hedge);
+        let asking = requests.until_alike(self.policy.threshold(), |_, _| true);
+        let ((name, last), others) =
+            (timeout(TIMERS.feed.member_patience, asking).await.ok().flatten()).ok_or_else(
+                || MemberError::unanswered("too few of this server's witnesses have answered"),
+            )?;
+        let second = Box::pin(self.second_opinion(&name, &ask)).await;
+        Ok(others.into_iter().map(|it| it.1).chain([last]).chain(second).collect())
     }
 
     /// Waits until the notaries have contradicted each other for longer than an event takes to spread.

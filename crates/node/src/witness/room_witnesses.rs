@@ -30,7 +30,7 @@ impl RoomWitnesses {
         Some(Self { policy: policy?, families: NotaryFamilies::default(), client: client.clone() })
     }
 
-    /// The room's notaries, if we believe any but ourselves. The threshold is one, and a second is heard if it answers.
+    /// The room's notaries, if we believe any but ourselves. The threshold is one, and callers seek a second family.
     /// They count only under the keys of the create event and of appointments, so a lapsed domain is worth nothing.
     pub(crate) fn of_room(
         client: &WitnessClient,
@@ -40,11 +40,12 @@ impl RoomWitnesses {
         keys.offer_appointments(appointments);
         let mut names = Vec::from_iter(keys.notary_keys().servers().map(ServerName::from));
         names.retain(|name| name != client.own_name());
-        names.sort_unstable();
+        // No notary's appointees may crowd out another family.
+        let named = notaries_of(create);
+        names.sort_by_cached_key(|name| (named.servers().all(|it| name != it), name.clone()));
         names.truncate(MAX_WITNESSES_NAMED);
         let valid = keys.appointments().into_iter().filter_map(|it| Appointment::parse(&it));
-        let families =
-            NotaryFamilies::new(&notaries_of(create), valid.map(|it| [it.by, it.appointed]));
+        let families = NotaryFamilies::new(&named, valid.map(|it| [it.by, it.appointed]));
         Some(Self {
             policy: Policy::new(names, 1).ok()?,
             families,

@@ -99,6 +99,13 @@ impl Failure {
         matches!(self, Self::Refused(it) if it.status == 404 && it.errcode == "M_NOT_FOUND")
     }
 
+    /// Whether the server says that it has no part in the room, or none as a resident.
+    pub(super) fn shows_absence(&self) -> bool {
+        matches!(self, Self::HasLeft | Self::Referred(_))
+            || self.denies_holding()
+            || self.shows_only_matrix()
+    }
+
     /// Whether a server that was sent a join says that it has not taken it.
     pub fn turns_down(&self) -> bool {
         matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::HasLeft | Self::Refused(_))

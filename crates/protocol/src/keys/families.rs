@@ -30,6 +30,17 @@ impl NotaryFamilies {
     pub fn are_independent(&self, one: &str, other: &str) -> bool {
         one != other && self.0.get(one).zip(self.0.get(other)).is_none_or(|(a, b)| a.is_disjoint(b))
     }
+
+    /// Whether any one of these servers could fail, and leave a notary and a feeder outside its family.
+    pub fn can_spare_any(&self, notaries: &[ServerName], others: &[ServerName]) -> bool {
+        let all = || notaries.iter().chain(others);
+        let has_pair_without = |failed: &ServerName| {
+            notaries.iter().filter(|it| *it != failed).any(|notary| {
+                all().any(|feeder| feeder != failed && self.are_independent(notary, feeder))
+            })
+        };
+        !notaries.is_empty() && all().all(has_pair_without)
+    }
 }
 
 #[cfg(test)]
@@ -51,5 +62,18 @@ mod tests {
         let expected = [false, false, false, false, true, true];
         assert_eq!(others.map(|it| families.are_independent("grandchild", it)), expected);
         assert!(!families.are_independent("resident", "resident"));
+
+        let names = |all: &str| Vec::from_iter(all.split_whitespace().map(ServerName::from));
+        for (notaries, others, can) in [
+            ("", "x y", false),
+            ("a", "x y", false),
+            ("a b", "", false),
+            ("a b", "x", true),
+            ("a child grandchild", "x", false),
+            ("a child b", "", false),
+            ("a child", "x y", true),
+        ] {
+            assert_eq!(families.can_spare_any(&names(notaries), &names(others)), can, "{notaries}");
+        }
     }
 }

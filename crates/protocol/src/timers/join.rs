@@ -29,8 +29,6 @@ timers! {
     template_rounds: RangeInclusive<Duration> = millis(300)..=secs(4),
     /// A silent server is waited for this long before a second join event is made without it.
     template_patience: Duration = secs(1),
-    /// A join that one notary has signed waits this long for a second, which may be beyond a partition.
-    second_notary: Duration = secs(3),
     /// A join is stale if its parents have lacked a restriction for this long. A witness's
     /// signature that a resident has kept counts for as long.
     stale_join: Duration = secs(30),

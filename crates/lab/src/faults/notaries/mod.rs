@@ -1,6 +1,6 @@
 //! Newcomers without witnesses of their own join a room whose notaries die or lie.
 //!
-//! A join must be right unless its link names a liar. A false one must be withdrawn in time if its link
+//! A join must be right unless its link names a liar, and two notaries or the only one lie. A false one must be withdrawn in time if its link
 //! also names an honest server. Users of a true one must be able to talk, also once the notaries are dead.
 
 mod partitions;
@@ -42,6 +42,8 @@ const LYING_NOTARY: usize = NAMES - 2;
 const LYING_CONTACT: usize = NAMES - 1;
 /// The seeds take turns at these notaries.
 const NOTARIES: [&[usize]; 4] = [&[0], &[0, 1], &[LYING_NOTARY], &[LYING_NOTARY, 0]];
+/// With these, the liars can have a join verified that an honest notary would not sign.
+const TWO_LIARS: &[usize] = &[LYING_NOTARY, LYING_CONTACT, 0];
 const LINKS: [&[usize]; 4] = [&[HONEST], &[0], &[HONEST, 1], &[LYING_CONTACT, HONEST]];
 
 /// How long a false join may last. The recomputation of this room takes no time to speak of.
@@ -77,7 +79,9 @@ pub async fn run(
     seed: u64,
     random: Random,
 ) -> Result<(Arc<Clients>, Findings)> {
+    let liars_vanish = seed % 8 == 7;
     let notaries = match plot {
+        Plot::LiesAndDeaths if liars_vanish => TWO_LIARS,
         Plot::LiesAndDeaths => NOTARIES[seed as usize % NOTARIES.len()],
         Plot::Partitions => partitions::NOTARIES,
     };
@@ -109,7 +113,6 @@ pub async fn run(
 
     let clients = Arc::new(clients);
     let supervisor = Supervisor::new(&clients, &testbed, machines);
-    let liars_vanish = seed % 8 == 7;
     let story =
         Story { clients, testbed, supervisor, notaries, liars_vanish, findings: Mutex::default() };
     match plot {
@@ -163,6 +166,12 @@ impl Story {
         if is_trapped && self.liars_vanish {
             self.make_new_parents(LYING_CONTACT, "new").await;
         }
+        if is_trapped && !self.liars_suffice() {
+            let status = self.try_join(server, link, "verified").await;
+            self.require(status["status"] != "accepted", Promise::RightState, server, &status);
+            self.count("refused join");
+            self.testbed.conditions().isolated.clear();
+        }
         let began = Instant::now();
         let status = self.join(server, link, "verified").await;
         self.testbed.conditions().isolated.clear();
@@ -191,7 +200,7 @@ impl Story {
             self.check_true_join(server, link).await;
         } else {
             self.count("false join");
-            let is_excused = self.has_liar() && link.contains(&LYING_CONTACT);
+            let is_excused = self.liars_suffice() && link.contains(&LYING_CONTACT);
             self.require(is_excused, Promise::RightState, server, &status);
             self.check_false_join(server, link, began, "refuted").await;
         }
@@ -326,6 +335,11 @@ impl Story {
 
     fn has_liar(&self) -> bool {
         self.notaries.contains(&LYING_NOTARY)
+    }
+
+    /// Whether liars are two of the notaries, or the only one.
+    fn liars_suffice(&self) -> bool {
+        self.notaries == [LYING_NOTARY] || self.notaries == TWO_LIARS
     }
 
     fn count(&self, outcome: &str) {

@@ -20,7 +20,8 @@ const MEMBER: usize = CAST.residents;
 const SECOND_CONTACT: usize = MEMBER + 1;
 /// A resident of which the member has never heard.
 const LATECOMER: usize = MEMBER + 2;
-pub const NOTARIES: &[usize] = &[NOTARY, SECOND_NOTARY];
+/// A join needs two, so the contact is one of them.
+pub const NOTARIES: &[usize] = &[CONTACT, NOTARY, SECOND_NOTARY];
 
 /// Time for an event to spread, and for the member's first checks.
 const SETTLING: Duration = Duration::from_secs(10);

@@ -364,7 +364,7 @@ impl Newcomer {
                 } else if quorum.upholds(statement, name)
                     && votes.len() > sender.checked_under
                     && self.is_backed(attempt, statement)
-                    && self.is_seconded(attempt, quorum, (name, statement))
+                    && self.is_seconded(quorum, (name, statement))
                 {
                     let statements = Vec::from_iter(votes.iter().map(|vote| vote.signed.clone()));
                     upheld.push((attempt.delivery(name), statements));

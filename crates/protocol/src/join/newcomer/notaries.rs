@@ -8,7 +8,7 @@
 //! - A notary counts only while it is in the room.
 //! - A notary overrules nobody. If it contradicts the contacts, the history decides.
 //! - No notary counts for a sender of its own family.
-//! - A second family must sign too, unless all others are absent or stay silent.
+//! - A second family must sign too, unless all others say that they are not in the room. Without it, the history decides.
 
 use roomstate_certificate::{Freshness, Statement};
 use roomstate_event::ServerName;
@@ -25,7 +25,9 @@ enum SecondOpinion {
     Agrees,
     Contradicts,
     Awaited,
-    /// There are none, or they are down or not in the room.
+    /// They are down, or refuse. Liars may have brought that about.
+    Withheld,
+    /// There are none, or each says that it is not in the room.
     Absent,
 }
 
@@ -76,20 +78,12 @@ impl Newcomer {
     }
 
     /// Whether a statement that one notary has signed needs to wait for no other.
-    pub(super) fn is_seconded(
-        &self,
-        attempt: &Attempt,
-        quorum: &Quorum,
-        (sender, statement): (&ServerName, &Statement),
-    ) -> bool {
-        let time_is_up =
-            || self.clock.has_reached(attempt.began + self.config.timers.join.second_notary);
+    pub(super) fn is_seconded(&self, quorum: &Quorum, welcome: (&ServerName, &Statement)) -> bool {
         self.chosen_by == ChosenBy::Operator
-            || match self.second_opinion(quorum, (sender, statement)) {
-                SecondOpinion::Agrees | SecondOpinion::Absent => true,
-                SecondOpinion::Awaited => time_is_up(),
-                SecondOpinion::Contradicts => false,
-            }
+            || matches!(
+                self.second_opinion(quorum, welcome),
+                SecondOpinion::Agrees | SecondOpinion::Absent
+            )
     }
 
     fn second_opinion(
@@ -107,20 +101,24 @@ impl Newcomer {
         let may_sign = |failure: &Failure| {
             !matches!(failure, Failure::Unreachable(_)) && failure.retry_after().is_some()
         };
-        let mut others = quorum.questions.iter().filter(|(name, _)| is_second(name));
+        let others = quorum.questions.iter().filter(|(name, _)| is_second(name));
+        let mut failures = Vec::from_iter(others.map(|(_, question)| question.failure.as_ref()));
+        failures.retain(|it| !it.is_some_and(Failure::shows_absence));
         if signers.iter().any(|name| is_second(name)) {
             SecondOpinion::Agrees
         } else if quorum.votes.values().any(|it| it.signed.statement != *statement) {
             SecondOpinion::Contradicts
-        } else if others.any(|(_, question)| question.failure.as_ref().is_none_or(may_sign)) {
+        } else if failures.is_empty() {
+            SecondOpinion::Absent
+        } else if failures.iter().any(|it| it.is_none_or(may_sign)) {
             SecondOpinion::Awaited
         } else {
-            SecondOpinion::Absent
+            SecondOpinion::Withheld
         }
     }
 
     /// Whether it is no use to wait for the notaries: each has left the room, refuses or is down, or
-    /// one contradicts a contact.
+    /// one contradicts a contact, or none will second the first.
     pub(in crate::join) fn have_notaries_failed(&self, attempt: &Attempt, quorum: &Quorum) -> bool {
         let has_waited =
             || self.clock.has_reached(attempt.began + self.config.timers.join.template_patience);
@@ -129,7 +127,10 @@ impl Newcomer {
             Some(Failure::Unreachable(_)) => has_waited(),
             failure => failure.is_some_and(|it| it.retry_after().is_none()),
         };
-        let is_disputed = |it| self.second_opinion(quorum, it) == SecondOpinion::Contradicts;
+        let is_disputed = |it| {
+            let opinion = self.second_opinion(quorum, it);
+            matches!(opinion, SecondOpinion::Contradicts | SecondOpinion::Withheld)
+        };
         let is_contradicted = || {
             (self.contacts_statements(attempt).any(|it| quorum.overrules(it, ""))
                 || attempt.is_welcomed() && attempt.welcomes().all(is_disputed))

@@ -81,12 +81,19 @@ fn a_helper_and_a_second_notary_cannot_outvote_the_contact_that_has_named_that_h
 #[test]
 fn a_contact_that_hides_a_notary_or_the_room_s_size_costs_no_wait_for_the_history() {
     for hidden in [vec![], vec!["dead"]] {
-        let world = with_notary(resident(50))
-            .server("dead", failing(Failure::Unreachable("refused".into()), honest(0)));
-        let run = (world.contact("liar", Script { notaries: hidden, ..liar(5) }))
-            .contact("c", Script { notaries: vec!["dead", "n"], ..resident(60) })
-            .run();
-        assert!(run.sender() == "c" && run.ms < 150, "{}", run.ms);
+        for (dead, others) in [
+            (refusal(404), vec!["n"]),
+            (Failure::Unreachable("refused".into()), vec!["n", "second"]),
+            (Failure::TimedOut, vec!["n", "second"]),
+        ] {
+            let world = with_notary(resident(50)).server("second", resident(50));
+            let notaries = [vec!["dead"], others].concat();
+            let run = (world.server("dead", failing(dead, honest(0))))
+                .contact("liar", Script { notaries: hidden.clone(), ..liar(5) })
+                .contact("c", Script { notaries, ..resident(60) })
+                .run();
+            assert!(run.sender() == "c" && run.ms < 150, "{}", run.ms);
+        }
     }
 }
 
@@ -134,15 +141,39 @@ fn a_slow_second_notary_stops_a_lie_of_the_first_its_appointee_and_a_contact() {
 
 #[test]
 fn a_second_notary_is_waited_for_only_while_it_may_sign() {
-    for (second, span_ms) in [
-        (resident(400), 400..500),
-        (failing(refusal(404), resident(20)), 0..100),
-        (failing(Failure::Unreachable("refused".into()), resident(20)), 0..100),
-        (failing(Failure::TimedOut, resident(20)), 3000..3100),
+    for (second, span_ms, histories) in [
+        (resident(400), 400..500, 0),
+        (resident(5000), 5000..5100, 0),
+        (failing(refusal(404), resident(20)), 0..100, 0),
+        (Script { is_out: true, ..resident(20) }, 0..100, 0),
+        (failing(refusal(403), resident(20)), 1000..1300, 1),
+        (failing(Failure::Unreachable("refused".into()), resident(20)), 1000..1300, 1),
+        (failing(Failure::TimedOut, resident(20)), 15_000..15_300, 1),
     ] {
         let script = Script { notaries: vec!["n", "second"], ..resident(20) };
         let run = with_notary(script.clone()).server("second", second).contact("c", script).run();
         assert!(span_ms.contains(&run.ms), "{}", run.ms);
-        assert_eq!((run.sender(), run.joins.len(), run.histories), ("c", 1, 0));
+        assert_eq!((run.sender(), run.joins.len(), run.histories), ("c", 1, histories));
+    }
+}
+
+#[test]
+fn a_notary_and_a_contact_verify_no_lie_while_a_second_notary_fails() {
+    let knowing = |script| Script { notaries: vec!["n", "second"], ..script };
+    let checks = Some([(1, Ok(())), (200, Err(Failure::Invalid("another state".into())))]);
+    for failure in [
+        Failure::TimedOut,
+        Failure::Unreachable("refused".into()),
+        Failure::Busy("overloaded".into(), Duration::from_secs(1)),
+        Failure::LacksParents("not here".into()),
+        Failure::Invalid("a proxy's page".into()),
+        refusal(400),
+        refusal(403),
+    ] {
+        let run = with_notary(knowing(liar(5)))
+            .server("second", failing(failure.clone(), resident(20)))
+            .contact("c", Script { checks: checks.clone(), ..knowing(liar(5)) })
+            .run();
+        assert!(run.outcome.is_err() && run.histories == 1, "{failure}");
     }
 }
