@@ -280,10 +280,10 @@ def post_everywhere(room, lines, settles=True):
 
 @must_hold
 def partition_does_not_make_a_true_join_lost():
-    """A newcomer joins on a notary's word in a partition, and then reaches only the other side for five minutes. Its user may
+    """A newcomer joins on two notaries' word in a partition, and then reaches only the other side for five minutes. Its user may
     be told to wait, but not that it is out of the room. In the control it reaches all servers. This takes five minutes."""
     room = NotarisedRoom()
-    near = room.others[0], room.witnesses[1]
+    near = room.others[0], *room.witnesses[1:]
     with set_up():
         member = room.newcomer()
         member.flags = [it for it in member.flags if not str(it).startswith("--notary=")]
