@@ -4,13 +4,14 @@
 Each false alarm must pass, and must be reported as soon as one piece of its evidence is missing.
 """
 import unittest
+from functools import partial
 
 from mixed import selftest
 from mixed.judge import Judge
 from mixed.record import DUMMY, MEMBER, MESSAGE, REDACTION, REGISTER
 
 ROOM = "!room"
-ROLES = {"R1": "replica", "S1": "lone", "S2": "lone", "V1": "lone"}
+ROLES = {"R1": "replica", "R2": "replica", "S1": "lone", "S2": "lone", "V1": "lone", "V2": "member", "V3": "default", "M1": "member"}
 
 
 def user_id(label):
@@ -44,10 +45,10 @@ class Story:
         return item
 
     def lose_disk(self, server, at, what="empty", copied=0):
-        self.note("fault", at, what=what, servers=[server], copied=copied, ready=True)
+        self.note("fault", at, what=what, servers=[server], copied=copied, ready=True, accepted=at + 5)
 
-    def sync(self, at, user, items, section="join"):
-        room = {"section": section, "limited": False, "after": False, "items": items, "state": [], "status": {"caught_up": True, "unavailable": None}}
+    def sync(self, at, user, items, section="join", limited=False):
+        room = {"section": section, "limited": limited, "after": False, "items": items, "state": [], "status": {"caught_up": True, "unavailable": None}}
         self.call("sync", at, user, rooms={ROOM: room})
 
     def last_present(self, server, heads, at=101):
@@ -138,6 +139,75 @@ def uncopied_join(code=429, error="$lost is saved here", lost="R1", shown_elsewh
     return story
 
 
+def member_s_lost_entry(code="silent", lost="M1", is_member=True, is_acknowledged=False, shown_elsewhere=False):
+    story = Story()
+    story.call("timeline", 4, "op@M1", items=[], hashes=[], limited=False, member=is_member)
+    story.call("note", 5, "a@M1", code, event=None)
+    if is_acknowledged:
+        story.call("note", 6, "a@M1", event="$lost", text="words")
+    for user in ["a@R1"] + ["a@S2"] * shown_elsewhere:
+        story.sync(10, user, [story.create, ["$lost", "m.room.topic", "", None]])
+    story.lose_disk(lost, 20)
+    story.lose_disk("R1", 30)
+    story.last_state("a@R1")
+    return story
+
+
+def heads_of_a_cut_off_replica(cut=(5, 25), others=("R2",), copied=0, lost="R1", shown_at=50, acknowledged_at=50):
+    story = Story()
+    story.note("fault", cut[0], what="cut", servers=["R1", "M1"], others=list(others), t1=cut[1])
+    message = story.event("$message", 10, "b@M1", MESSAGE, value="words")
+    for at, head in (15, "$message"), (30, "$create"):
+        story.last_present("R1", [head], at)
+        story.lines[-1]["final"] = False
+    story.lose_disk(lost, 20, "old", copied)
+    story.sync(shown_at, "a@S2", [message])
+    story.call("send", acknowledged_at, "b@M1", txn="t1", event="$message")
+    return story
+
+
+def join_of_a_lost_room(lost="S2", lost_at=20, is_held=False, was_shown=False):
+    story = Story("shared")
+    story.call("member", 10, "c@S1", change="join", target="@c:S1")
+    if was_shown:
+        story.call("state", 11, "c@S1", items=[story.create])
+    story.lose_disk(lost, lost_at)
+    if not is_held:
+        story.events, story.state = {}, {}
+    return story
+
+
+def join_after_a_decline(code=200, declined_at=20, invited_at=10, error="no server is known"):
+    story = Story("shared")
+    story.call("member", invited_at, "c@S1", change="invite", target="@c:S2")
+    story.call("member", declined_at, "c@S2", code, change="leave", target="@c:S2")
+    story.call("member", 30, "c@S2", 404, error, change="join", target="@c:S2")
+    return story
+
+
+def visit_after_the_backup(server="S2", copied=5, leaves=True, holders=("S1",), lost_at=30):
+    story = Story("joined")
+    story.event("$own", 1, f"c@{server}", MEMBER, f"@c:{server}", "join")
+    known = list(story.state.values())
+    visit = [story.event("$join", 10, "c@S1", MEMBER, "@c:S1", "join"), story.event("$message", 11, "c@S1", MESSAGE, value="words")]
+    visit += [story.event("$leave", 12, "c@S1", MEMBER, "@c:S1", "leave")] if leaves else []
+    story.lose_disk(server, lost_at, "old", copied)
+    story.call("state", 101, f"c@{server}", final=True, items=known)
+    story.call("scroll", 101, f"c@{server}", items=[], start=None, final=True)
+    for holder in holders:
+        story.call("export", 102, f"op@{holder}", items=visit)
+    story.call("export", 102, "op@R2", items=[[*visit[1][:3], None]])
+    return story
+
+
+def late_redaction(server="V2", kind=REDACTION, limited=True):
+    story = Story()
+    late, next_one = story.event("$late", 5, "a@S2", kind, value="$other"), story.event("$next", 6, "a@S2", MESSAGE, value="words")
+    story.sync(2, f"a@{server}", [story.create])
+    story.sync(10, f"a@{server}", [next_one, late], limited=limited)
+    return story
+
+
 def lost_answer(server="S2", copied=15, wiped="S1", heads=None):
     story, user = Story("shared"), f"c@{server}"
     story.event("$invite", 10, "c@S1", MEMBER, user_id(user), "invite")
@@ -165,6 +235,14 @@ def refused_message(named="$message", member=True):
     story.event("$message", 10, "b@S1", MESSAGE, value="words-t1.")
     story.call("send", 10, "b@S1", 403, txn="t1", event=named)
     story.call("timeline", 11, "op@S1", items=[], hashes=[], limited=False, member=member)
+    return story
+
+
+def visitor_s_refused_message(server="V2", named="$message", code=403):
+    """Nobody reads a visitor's timeline, so only its settings say that it is a member."""
+    story = Story()
+    story.event("$message", 10, f"b@{server}", MESSAGE, value="words-t1.")
+    story.call("send", 10, f"b@{server}", code, txn="t1", event=named)
     return story
 
 
@@ -222,6 +300,12 @@ def lost_content(home="S1", kept=None, shown_elsewhere=False):
     return story
 
 
+def content_lost_twice(second="S2", lost_at=40):
+    story = lost_content(shown_elsewhere=True)
+    story.lose_disk(second, lost_at)
+    return story
+
+
 def late_content():
     story = Story("joined")
     first, second = (story.event(name, 10, "a@S2", MESSAGE, value="words") for name in ("$first", "$second"))
@@ -252,7 +336,14 @@ def refused_join(wiped="S1", lost_at=20, refuser="S1"):
 def unknown_room(contact="S1", wiped="S1", lost_at=20):
     story = Story("shared")
     story.lose_disk(wiped, lost_at)
-    story.call("member", 30, "c@V1", 404, f"{contact} does not hold that room", change="join", target="@c:V1")
+    story.call("member", 30, "c@V1", 404, f"{contact}: no such room. @c:V1 may be in it", change="join", target="@c:V1")
+    return story
+
+
+def room_after_the_backup(contact="S1", restored="S1", copied=-1, lost_at=20):
+    story = Story("shared")
+    story.lose_disk(restored, lost_at, "old", copied)
+    story.call("member", 30, "c@V1", 404, f"{contact}: no such room. @c:V1 may be in it", change="join", target="@c:V1")
     return story
 
 
@@ -288,13 +379,38 @@ class SelfTest(unittest.TestCase):
     def test_so_may_what_only_lost_disks_had(self):
         self.assert_narrow(heads_after_a_wipe, {2}, {"server": "R1", "sender": "R1"}, {"sender": "S2"}, {"what": "old"}, {"shown_at": 15})
         self.assert_narrow(redaction_of_a_lost_message, {45}, {"is_held": True}, {"lost": "S2"})
+        self.assert_narrow(content_lost_twice, {47}, {"second": "V1"}, {"lost_at": 8})
         self.assert_narrow(entry_lost_twice, {51}, {"second": "V1"})
         self.assert_narrow(uncopied_join, {51, 150}, {"code": 503}, {"error": "busy"}, {"lost": "S1"}, {"shown_elsewhere": True})
         self.assert_narrow(lost_answer, {51}, {"server": "R1"}, {"copied": 5}, {"copied": 25}, {"wiped": "V1"}, {"heads": ["$leave"]})
         self.assert_narrow(join_by_a_lost_invite, {6, 148}, {"server": "R1"}, {"copied": 15}, {"syncs_again": True}, {"error": "no such room"})
 
+    def test_a_replica_may_lose_what_it_alone_had_and_nobody_acknowledged(self):
+        self.assert_narrow(member_s_lost_entry, {51}, {"code": 503}, {"lost": "S1"}, {"is_member": None}, {"shown_elsewhere": True})
+        self.assertIn("51: /sync builds the true state", Judge(member_s_lost_entry(is_acknowledged=True).record()).broken)
+        self.assert_narrow(heads_of_a_cut_off_replica, {2}, {"cut": (12, 25)}, {"cut": (5, 18)}, {"others": ["S1"]}, {"copied": 12}, {"lost": "R2"},
+                           {"shown_at": 15}, {"acknowledged_at": 15})
+
+    def test_a_room_may_go_with_its_only_disk_before_a_newcomer_has_it(self):
+        self.assert_narrow(join_of_a_lost_room, {149}, {"lost": "V1"}, {"lost_at": 5}, {"is_held": True}, {"was_shown": True})
+
+    def test_a_join_may_find_no_contact_after_a_decline(self):
+        self.assert_narrow(join_after_a_decline, {6}, {"code": 503}, {"declined_at": 35}, {"invited_at": 25}, {"error": "no such room"})
+
+    def test_a_restored_server_may_lack_what_only_a_passer_by_has(self):
+        self.assert_narrow(visit_after_the_backup, {47, 51}, {"server": "R1"}, {"leaves": False}, {"holders": ["S1", "S2"]}, {"lost_at": 8}, {"copied": 10.5})
+
+    def test_a_member_may_give_a_redaction_late_if_it_says_limited(self):
+        self.assert_narrow(late_redaction, {45}, {"server": "S1"}, {"kind": MESSAGE}, {"limited": False})
+
     def test_a_member_s_refusal_may_name_its_event(self):
         self.assert_narrow(refused_message, {93}, {"named": None}, {"named": "$other"}, {"member": None})
+
+    def test_so_may_that_of_a_visitor_which_joins_as_a_member(self):
+        for server in "V2", "V3":
+            tell = partial(visitor_s_refused_message, server=server)
+            self.assert_narrow(tell, {93}, {"named": None}, {"named": "$other"}, {"server": "V1"}, {"server": "M1"})
+            self.assert_narrow(tell, {6, 93}, {"code": 400}, {"code": 404})
 
     def test_a_heal_may_fill_the_newest_page(self):
         self.assert_narrow(page_after_a_heal, {47}, {"is_beside": False}, {"whole": True}, {"seen_at": 6})
@@ -306,6 +422,7 @@ class SelfTest(unittest.TestCase):
         self.assert_narrow(refused_retry, {15}, {"server": "R1"}, {"what": "old"}, {"lost_at": 5}, {"joined_at": 25})
         self.assert_narrow(refused_join, {148}, {"refuser": "V1"}, {"wiped": "V1"}, {"lost_at": 5}, {"lost_at": 35})
         self.assert_narrow(unknown_room, {6}, {"contact": "S2"}, {"contact": "R1", "wiped": "R1"}, {"lost_at": 35})
+        self.assert_narrow(room_after_the_backup, {6}, {"contact": "S2"}, {"contact": "R1", "restored": "R1"}, {"copied": 5}, {"lost_at": 28})
 
 
 if __name__ == "__main__":

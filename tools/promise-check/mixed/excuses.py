@@ -1,9 +1,9 @@
-"""Six kinds of thing that look like a broken promise, and are none. Each needs evidence in the record, and the report counts its uses.
+"""Things that look like a broken promise, and are none. Each needs evidence in the record, and the report counts its uses.
 
 `test_mixed_judge.py` has each kind, beside the real faults that are most like it.
 """
 from .evidence import Evidence
-from .record import DUMMY, IN_DOUBT, MEMBER, NEVER, Line
+from .record import DUMMY, IN_DOUBT, MEMBER, MESSAGE, NEVER, REDACTION, Line
 
 DELIVERY_SECONDS = 5
 
@@ -53,12 +53,17 @@ class Excuses(Evidence):
     def showings(self, name: str) -> list[Line]:
         return [line for line, _, items in self.seen if any(it[0] == name for it in items)]
 
+    def writes(self, room: str) -> list[Line]:
+        return [it for it in self.of("send", "redact", "put", "member", "levels", "note", "victim") if it["room"] == room]
+
     def was_never_copied(self, room: str, name: str) -> bool:
-        """Whether a replica alone has shown an event, has refused it for want of copies or never answered, and has then lost its disk."""
-        showings = self.showings(name)
+        """Whether a replica alone has shown an event that nobody acknowledged, and has then lost its disk. It has refused that event for
+        want of copies or never answered, or a member has, which has lost its disk too."""
+        showings, requests = self.showings(name), self.writes(room)
         server, first = showings[0]["server"], min(it["t1"] for it in showings)
-        requests = [it for it in self.of("send", "redact", "put", "member", "levels", "note", "victim") if (it["server"], it["room"]) == (server, room)]
-        is_in_doubt = any(it["code"] == 429 and name in it["error"] or it["code"] == "silent" and it["t0"] <= first <= it["t1"] for it in requests)
+        unanswered = [it for it in requests if it["code"] in (429, 503) and name in it["error"] or it["code"] == "silent" and it["t0"] <= first]
+        is_in_doubt = any(it["code"] == 429 or it["code"] == "silent" and first <= it["t1"] if it["server"] == server
+                          else (it["server"], room) in self.memberships and self.lost_disk(it["server"], it["t0"], NEVER) for it in unanswered)
         is_acknowledged = any(it["code"] == 200 and it.get("event") == name for it in requests)
         return (is_in_doubt and not is_acknowledged and name not in self.rooms[room].events and self.servers[server]["role"] == "replica"
                 and all(it["server"] == server and self.lost_disk(server, it["t1"], NEVER, replicas=True) for it in showings))
@@ -109,6 +114,44 @@ class Excuses(Evidence):
             self.sender(room_id, name)[1] == server and all(it["server"] == server or it["t1"] > present["t1"] for it in self.showings(name))
             for name, bit in room.bit.items() if bits & bit))
 
+    def lacks_only_the_unacknowledged(self, present: Line, before: Line, bits: int) -> bool:
+        """Whether a replica lost its disk while it was cut off from the others, and lacks just events that no other server had shown or
+        acknowledged by then."""
+        server, room = present["server"], present["room"]
+        others = {label for label, it in self.servers.items() if it["role"] == "replica"} - {server}
+        cuts = [it for it in self.of("fault") if it["what"] == "cut" and any(server in it[a] and others <= set(it[b]) for a, b in (("servers", "others"), ("others", "servers")))]
+        losses = [it for it in self.disks if it["servers"] == [server] and before["t0"] <= it["t0"] <= present["t0"]]
+
+        def was_only_here(name: str) -> bool:
+            made = self.rooms[room].events[name]["at"]
+            known = [it for it in self.showings(name) if it["server"] != server] + [it for it in self.writes(room) if it["code"] == 200 and it.get("event") == name]
+            return all(it["t1"] > present["t1"] for it in known) and any(cut["t0"] <= made and it["copied"] <= made and it["t0"] <= cut["t1"] for cut in cuts for it in losses)
+        return self.excuse("a replica lost what it alone had", all(was_only_here(name) for name, bit in self.rooms[room].bit.items() if bits & bit))
+
+    def room_went_with_its_disk(self, join: Line) -> bool:
+        """Whether nobody holds a room, whose maker has lost its only disk since a join, and the newcomer has never shown any of it."""
+        makers = [it["server"] for it in self.of("create", good=True) if it["room"] == join["room"]]
+        stand_in = [MEMBER, join["target"], "leave"]
+        had_it = any(it[1:] != stand_in for line, room, items in self.seen if (line["server"], room) == (join["server"], join["room"]) for it in items)
+        return self.excuse("a room went with its only disk", join["change"] == "join" and not self.rooms[join["room"]].events and not had_it
+                           and any(self.kept_no_copies(it, join["room"], join["t1"]) for it in makers))
+
+    def is_only_on_passers_by(self, server: str, room_id: str, name: str | None) -> bool:
+        """Whether a server without replicas was put back to before an event, and all that hold it whole had no user in the room at that time,
+        and have none now. It cannot know of them."""
+        room = self.rooms[room_id]
+        if name not in room.events or self.servers[server]["role"] == "replica":
+            return False
+        holders = {it["server"] for it in self.of("export", good=True) if it["room"] == room_id
+                   and any(row[0] == name and (row[3] or row[1] != MESSAGE) for row in it["items"])}
+
+        def has_user(holder: str, at: float) -> bool:
+            lines = [[room.events[it] for it in names if room.events[it]["at"] <= at] for user, names in room.lines.items() if user.endswith(":" + self.servers[holder]["name"])]
+            return any(max(line, key=lambda it: it["at"])["item"][3] == "join" for line in lines if line)
+        return self.excuse("only passers-by had what went with a disk", holders and any(
+            it["servers"] == [server] and it["what"] == "old" and it["copied"] <= room.events[name]["at"] <= it["t0"]
+            and not any(has_user(holder, at) for holder in holders for at in (it["copied"], NEVER)) for it in self.disks))
+
     def invite_went_with_its_disk(self, user: str, room_id: str) -> bool:
         room, target = self.rooms[room_id], self.user_id(user)
         invites = [it for it in self.of("member") if (it["room"], it["target"], it["change"]) == (room_id, target, "invite") and it["code"] in (200, *IN_DOUBT) and it["code"] != "down"]
@@ -121,8 +164,8 @@ class Excuses(Evidence):
         event, home = self.rooms[room].events[name], self.sender(room, name)[1]
         if room not in self.hidden or event["item"][3] or not self.kept_no_copies(home, room, event["at"]):
             return False
-        holders = {line["server"] for line, _, items in self.seen if any(it[0] == name and it[3] for it in items)}
-        return self.excuse("content went with its only disk", holders <= {home})
+        showings = [line for line, _, items in self.seen if any(it[0] == name and it[3] for it in items)]
+        return self.excuse("content went with its only disk", all(it["server"] == home or self.kept_no_copies(it["server"], room, it["t1"]) for it in showings))
 
     # A wiped server without replicas knows no room until it has joined again: promise 19.
 
@@ -139,19 +182,43 @@ class Excuses(Evidence):
         return self.forgot_room(join["server"], made, join) or is_inviter_s and self.forgot_room(inviter, made, join)
 
     def contacts_forgot_room(self, join: Line) -> bool:
-        """Whether a join got 404, and each contact that the error names was wiped since the room was made."""
+        """Whether a join got 404, and each contact that the error names was wiped since the room was made, or put back to before that."""
         if join["code"] != 404 or join.get("change") != "join":
             return False
-        contacts = [label for name, label in self.label_of.items() if name in join["error"]]
+        contacts = [label for name, label in self.label_of.items() if f"{name}: " in join["error"]]
         made = min((it["t0"] for it in self.of("create", good=True) if it["room"] == join["room"]), default=NEVER)
-        return bool(contacts) and all(self.forgot_room(it, made, join) for it in contacts)
+        return bool(contacts) and all(self.forgot_room(it, made, join) or self.gave_room_up(it, made, join) for it in contacts)
+
+    def gave_room_up(self, server: str, made: float, refusal: Line) -> bool:
+        """Until its loss is accepted, such a server must say that it cannot tell."""
+        is_given_up = any(it["servers"] == [server] and it["what"] == "old" and it["copied"] <= made <= it["t0"] and it["accepted"] <= refusal["t1"] for it in self.disks)
+        return self.excuse("a restored server had given a room up", is_given_up and self.servers[server]["role"] != "replica"
+                           and refusal["room"] not in self.setup["rooms"])
+
+    # A client's list of invites lags until its next sync, and a join without `via` has only the invite to go by.
+
+    def invite_was_declined(self, join: Line) -> bool:
+        if join["code"] != 404 or join.get("change") != "join" or "no server is known" not in join["error"]:
+            return False
+        changes = [it for it in self.of("member") if (it["room"], it["target"]) == (join["room"], join["target"]) and it["t0"] <= join["t1"]]
+        declines = [it for it in changes if (it["user"], it["change"], it["code"]) == (join["user"], "leave", 200) and it["t1"] <= join["t0"]]
+        is_over = declines and not any(it["code"] == 200 and it["change"] in ("invite", "join") and declines[-1]["t1"] <= it["t0"] and it["t1"] <= join["t0"] for it in changes)
+        return self.excuse("a join followed its user's own decline", is_over)
 
     # A member's witnesses can refuse an event that another resident has taken. That refusal names it: promise 93.
 
+    def has_been_member(self, server: str, room: str) -> bool:
+        """Nobody reads a visitor's timeline, which alone shows a membership."""
+        return (server, room) in self.memberships or server[0] == "V" and self.servers[server]["role"] in ("member", "default")
+
     def refusal_names_its_event(self, refusal: Line, kept: set[str]) -> bool:
-        server = refusal["server"]  # nobody reads a visitor's timeline, which alone shows a membership
-        is_members = (server, refusal["room"]) in self.memberships or server[0] == "V" and self.servers[server]["role"] in ("member", "default")
+        is_members = self.has_been_member(refusal["server"], refusal["room"])
         return self.excuse("a member's refusal named its event", is_members and refusal["code"] == 403 and kept == {refusal["event"]})
+
+    # A member gives a redaction late if it had to wait for its witnesses, and says `limited`: promise 45.
+
+    def is_late_redaction(self, sync: Line, room: str, kind: str) -> bool:
+        return self.excuse("a member gave a redaction late", kind == REDACTION and sync["rooms"][room]["limited"] and self.has_been_member(sync["server"], room))
 
     # Pages have events in the order of their arrival, so a heal can put older ones after one's own.
 

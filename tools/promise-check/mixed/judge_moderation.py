@@ -27,7 +27,7 @@ class Moderation(Excuses):
                 earlier = [it for it in events if it[0] <= line["t1"] - 0.002]
                 own = [it for it in earlier if it[2] == sender][-1:]
                 stands = own and own[0][1] in wanted[line["change"]] or line["change"] == "leave" and (not own or any(it[2] != sender and not self.rooms[line["room"]].precedes(it[3], own[0][3]) for it in earlier))
-                self.check(149, "an acknowledged join or leave is made", made or stands, line, earlier=earlier[-2:])
+                self.check(149, "an acknowledged join or leave is made", made or stands or self.room_went_with_its_disk(line), line, earlier=earlier[-2:])
             elif line["code"] in (400, 403, 404):
                 self.check(24, "a refused membership is not made", not made, line, made=made)
         for (room_id, user), events in lines.items():

@@ -39,7 +39,8 @@ class States(Excuses):
             if not line["member"] and all(it in room.events for it in line["heads"]):
                 if before and before["t1"] <= line["t0"]:
                     lost = room.past_of(before["heads"]) & ~room.past_of(line["heads"])
-                    self.check(2, "a resident's heads do not move back", not lost or self.lacks_only_its_uncopied(line, before, lost), line, before=before["t0"])
+                    self.check(2, "a resident's heads do not move back", not lost or self.lacks_only_its_uncopied(line, before, lost)
+                               or self.lacks_only_the_unacknowledged(line, before, lost), line, before=before["t0"])
                 last[place] = line
 
     def check_claims(self) -> None:
@@ -85,9 +86,12 @@ class States(Excuses):
                 room = self.rooms[line["room"]]
                 self.check(7, "the last reads are answered", line["code"] == 200, line)
                 if line["code"] == 200 and line["kind"] == "state":
-                    self.check(51, "a client's last state is the offline one", {(it[1], it[2]): it[0] for it in line["items"]} == room.state, line)
+                    own = {(it[1], it[2]): it[0] for it in line["items"]}
+                    lacking = [room.state.get(key) for key in {*own, *room.state} if own.get(key) != room.state.get(key)]
+                    self.check(51, "a client's last state is the offline one", all(self.is_only_on_passers_by(line["server"], line["room"], it) for it in lacking), line)
                 elif line["code"] == 200:
                     names = Counter(it[0] for it in line["items"])
-                    missing = [it for it in room.events if it not in names and self.is_lasting(line["room"], it, line["user"]) and not self.content_went_with_its_disk(line["room"], it)]
+                    missing = [it for it in room.events if it not in names and self.is_lasting(line["room"], it, line["user"]) and not self.content_went_with_its_disk(line["room"], it)
+                               and not self.is_only_on_passers_by(line["server"], line["room"], it)]
                     self.check(47, "scrolling back finds every message", not missing, line, missing=missing[:3], count=len(missing))
                     self.check(47, "scrolling back gives nothing twice", max(names.values(), default=0) <= 1, line)

@@ -54,7 +54,8 @@ class Streams(Excuses):
                     for name, kind, _, value in it["items"]:
                         self.check(45, "/sync gives each event once", name not in view["run"], line, room=room_id, event=name, first=view["run"].get(name))
                         if room and name in room.events:
-                            self.check(45, "/sync gives events in order", not view.get("past", 0) & room.bit[name] or view.get("epoch") != view["limited"] or name in view["run"], line, room=room_id, event=name)
+                            self.check(45, "/sync gives events in order", not view.get("past", 0) & room.bit[name] or view.get("epoch") != view["limited"] or name in view["run"]
+                                       or self.is_late_redaction(line, room_id, kind), line, room=room_id, event=name)
                             view["past"], view["epoch"] = (view.get("past", 0) if view.get("epoch") == view["limited"] else 0) | room.past[name], view["limited"]
                         view["run"][name], view["shown"][name] = line["t1"], (line["t1"], value)
             for room_id, view in views.items():

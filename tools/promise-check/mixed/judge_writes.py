@@ -68,7 +68,7 @@ class Writes(Excuses):
                 it["servers"] == [line["server"]] and it["t0"] < line["t1"] and self.servers[line["server"]]["role"] != "replica" for it in self.disks))
                 or code == 404 and kind in ("get", "resolve", "unalias", "state at", "redact", "event") or code == 409 and kind == "state at"
                 or code == 403 and (local in "bc" or kind in ("member", "victim") or "would undo" in line["error"]) or code == 404 and kind == "more export" or code == 502 and kind in ("member", "join")
-                or code == 400 and line.get("filling") and "expired" in line["error"] or self.contacts_forgot_room(line) or self.invite_was_lost_here(line)
+                or code == 400 and line.get("filling") and "expired" in line["error"] or self.contacts_forgot_room(line) or self.invite_was_lost_here(line) or self.invite_was_declined(line)
                 or kind == "present" and (line["room"] not in self.setup["rooms"] or line["server"][0] == "V"))
             self.check(6, "no other errors" + ("" if is_expected else f": {kind} {code} {json.loads(line['error']).get('error', '')[:40] if line['error'].endswith('}') else ''}"), is_expected, line)
 
