@@ -26,3 +26,28 @@ ones that hid no known bug with a fix left to try. The question was the same for
 | `d21dcfb3` | The merge budget refills with time. Merges that came one by one, each awaited, overran it only on a fast machine. The test still requires that none of eight is built on |
 
 One doubt remains. The log of the run that refused `both_sides_of_a_partition…` was cut, so its cause is known only from reading.
+
+## Those that hid a known bug
+
+These eight were judged after their bugs had been worked on, again by somebody who wrote none of the changes.
+
+| Commit | What gave way | Verdict |
+|---|---|---|
+| `b4dc2823` | A true join in a partition had to be `lost`, where it once could not be withdrawn | **The old check was wrong** about the label. The member sees the same if liars invented the parents and vanished, and then the join must not stand. The harm was the 403, which `partition-does-not-make-a-true-join-lost` forbids |
+| `aee0e733` | The test of a member that hides a stored message went with its fix | **Restored** with the new fix. It may wait for the witnesses. `member-never-shows-a-restriction-beside-a-message-that-evades-it` allows no wait |
+| | The promise check forgot shown bans at each lost disk | **Restored.** It keeps those that every resident had, which a server must have again before it answers. The 113th planted fault shows it. `mixed` never forgot them |
+| `f7cd3305` | Tests that a moderator's refusal behind a gap stops sends | **Restored** in `matrix_servers`, after the 30 seconds of [rule 13](../docs/protocol/caught-up.md#when-a-resident-makes-no-event). **It hid a bug:** the refusal had no end if that moderator's server had itself left |
+| | Five tests no longer had a lost join withdrawn | **The old checks were wrong.** They had one server's refusal withdraw a join, which a liar can do to a sound one. They now require `refused_by`, and `caught_up: false` |
+| `0af7feb9` | Newcomers that have lost together only had to name who refuses them | **Restored** as the stated limit `newcomers-that-have-lost-together-do-not-claim-to-be-caught-up`. It also takes `caught_up: false` for an answer, and fails |
+| `0af7feb9` | An ended invite could stay listed | **Restored** as the stated limit `ban-ends-an-invite-whose-server-is-down`, which fails |
+| `783b73b5` | The promise check's operator approves keys and accepts losses | **Restored** as two scenarios without an operator, which fail: `vanished-newcomer-stops-no-resident` and `vanished-resident-holds-up-no-restore`. The check keeps both repairs and counts them, since it would otherwise fail in every run and show nothing else |
+| `6153757f`, `0af7feb9`, `9767f872` | Six failing scenarios became stated limits | Three now must hold. `residents-converge-after-merges-from-many-addresses` is **an open bug again**, as the README says. In the other two a liar makes `caught_up` false, which claims nothing |
+| `27824fe3`, `94115344` | The storm excuses a false join whose sender and notary lie, and does not time messages on default settings | **Nothing to restore.** Both came with the newcomers that they apply to. Only `--lone-notary lies` makes a notary lie, and then no other exists. That join must still be withdrawn, and those messages must still reach every timeline |
+
+## Scenarios that failed by chance
+
+| Scenario | Cause | Now |
+|---|---|---|
+| `slow-leave-voids-no-acknowledged-redaction`, once | The mock policy server looked for `spam` in the whole request. Some 350 random characters spell that once in about 50,000 requests. By reading, nothing else gives that refusal | Both mocks read only the event's words. Two more checks sought three or four letters among random bytes |
+| `module-shows-the-same-after-an-outage-of-the-witnesses`, 5 of 7 runs at a load of over 140 | The proxy closed each connection without saying so. Synapse sent its next request into it, and without the module it then gives up fetching the members for good | The mocks say `Connection: close`. 10 of 10 runs held at the same load |
+| The same, once | A stock Synapse drops a join whose key it cannot get. The comparison had been patched for that | It gets the keys beforehand, and the comparison is exact again |

@@ -1,6 +1,7 @@
 """What one hostile server can do to honest ones with default settings."""
 from lib.federation import API, Server, require_alike, start_all
 from lib.hostile import Hostile, new_key
+from lib.operating import Operated
 from lib.scenarios import CONTROL, run, set_up, stated_limit
 
 
@@ -38,4 +39,22 @@ def vanished_newcomer_stops_no_resident():
     require_alike([a, b], room, said, patience=40)
 
 
-run([room_without_notaries_is_not_split, vanished_newcomer_stops_no_resident], seconds=235)
+@stated_limit
+def vanished_resident_holds_up_no_restore():
+    """A newcomer becomes a resident, and vanishes. A is restored from a backup, and must catch up from B without its operator.
+    In the control the newcomer stays."""
+    servers = a, b, newcomer = [Operated(label) for label in "ABN"]
+    start_all(servers)
+    with set_up():
+        room = a.create()
+        for server in b, newcomer:
+            server.settle_in(room, [a])
+        require_alike(servers, room, newcomer.say(room))
+        backup = a.backup()
+        require_alike(servers, room, a.say(room))
+        CONTROL or newcomer.wipe()
+    a.restore(backup)
+    a.require_ready(40)
+
+
+run([room_without_notaries_is_not_split, vanished_newcomer_stops_no_resident, vanished_resident_holds_up_no_restore], seconds=235)

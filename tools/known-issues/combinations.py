@@ -326,7 +326,7 @@ def via_does_not_get_round_the_policy_server():
         require(rename("spam").status == 400, "the policy server's refusal is not passed on")
     replies = {str(it): rename(f"spam {it}", **({} if CONTROL else {"via": [it.name]})).status for it in (other, owner)}
     time.sleep(2)
-    require(200 not in replies.values() and b"spam" not in entry(owner, room, "m.room.member", other.user).body,
+    require(200 not in replies.values() and b"spam " not in entry(owner, room, "m.room.member", other.user).body,
             f"via these servers the refused membership gets {replies}, and it is in the room's state")
 
 

@@ -1,12 +1,10 @@
 """An invite of which nobody can say that it has ended."""
 from lib.federation import API, Server, require_alike, start_all
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit
 
 
-@must_hold
-def invite_whose_server_is_down_is_dated():
-    """B invites a user of C, which is not in the room. A bans that user, and B goes down. C must not say that the invite still stands.
-    In the control B stays up."""
+def invites_after_a_ban():
+    """B invites a user of C, which is not in the room. A bans that user, and B goes down. Returns what lists C's invites."""
     servers = admin, inviter, outsider = [Server(label) for label in "ABC"]
 
     def listed():
@@ -19,7 +17,21 @@ def invite_whose_server_is_down_is_dated():
     with set_up():
         require_alike([admin, inviter], room, admin.set_membership(room, outsider.user, "ban"))
         CONTROL or inviter.kill()
+    return listed
+
+
+@stated_limit
+def ban_ends_an_invite_whose_server_is_down():
+    """C must stop listing the invite. In the control B stays up."""
+    listed = invites_after_a_ban()
+    eventually(20, lambda: require(not listed(), "the invite is listed"))
+
+
+@must_hold
+def invite_whose_server_is_down_is_dated():
+    """C must not say that the invite still stands. In the control B stays up."""
+    listed = invites_after_a_ban()
     eventually(20, lambda: require(all(it["confirmed_ts"] == it["received_ts"] for it in listed()), "the ended invite is confirmed"))
 
 
-run([invite_whose_server_is_down_is_dated], seconds=100)
+run([ban_ends_an_invite_whose_server_is_down, invite_whose_server_is_down_is_dated], seconds=100)

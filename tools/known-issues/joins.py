@@ -4,7 +4,7 @@ import time
 from lib.federation import Server, in_room, require_alike, start_all
 from lib.hostile import Hostile, event_id
 from lib.members import Links, Room
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit, throughout
 
 
 @must_hold
@@ -60,10 +60,9 @@ def member_gets_an_ancient_branch_where_no_resident_may_send():
     eventually(75, check)
 
 
-@must_hold
-def newcomers_that_have_lost_together_learn_of_it():
+def lose_together():
     """A bans C and closes the room, while two newcomers join through C. Then A and C are gone, and only E is left, which has
-    no power. The newcomers' joins must name it as refusing them. In the control A stays."""
+    no power. In the control A stays. Returns the room, E and the newcomers."""
     links, admin = Links(), Server("A")
     elder, contact, *newcomers = others = [Server(label, [admin]) for label in "ECBD"]
     links.attach(admin, *others)
@@ -87,6 +86,24 @@ def newcomers_that_have_lost_together_learn_of_it():
     for server in [contact] if CONTROL else [contact, admin]:
         server.kill()
     links.heal()
+    return room, elder, newcomers
+
+
+@stated_limit
+def newcomers_that_have_lost_together_do_not_claim_to_be_caught_up():
+    """Their joins must be withdrawn, or at least they must stop saying that they have caught up."""
+    room, _, newcomers = lose_together()
+
+    def check():
+        sure = [str(it) for it in newcomers if not it.call(in_room(room, "join")).json.get("withdrawn") and it.state(room).json.get("caught_up")]
+        require(not sure, f"the joins of {sure} stand, with caught_up: true")
+    eventually(75, lambda: throughout(5, check))
+
+
+@must_hold
+def newcomers_that_have_lost_together_learn_of_it():
+    """Their joins must name E as refusing them."""
+    room, elder, newcomers = lose_together()
 
     def check():
         standing = [str(it) for it in newcomers if elder.name not in str(it.call(in_room(room, "join")).json.get("refused_by"))]
@@ -95,4 +112,4 @@ def newcomers_that_have_lost_together_learn_of_it():
 
 
 run([member_catches_up_where_no_resident_may_send, member_gets_an_ancient_branch_where_no_resident_may_send,
-     newcomers_that_have_lost_together_learn_of_it], seconds=200)
+     newcomers_that_have_lost_together_do_not_claim_to_be_caught_up, newcomers_that_have_lost_together_learn_of_it], seconds=200)

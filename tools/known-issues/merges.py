@@ -7,7 +7,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 from lib.federation import GANG, Server, in_room, require_alike, start_all
 from lib.hand_made import HandMade
 from lib.hostile import Hostile, canonical, event_id
-from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, stated_limit, within
+from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, within
 
 
 @set_up()
@@ -60,7 +60,6 @@ def present(server, room):
     return server.ok("the current state", in_room(room, "state?inline=false")).json
 
 
-@stated_limit
 def residents_converge_after_merges_from_many_addresses():
     """For 90 seconds, members at eight addresses have each of two residents fetch other large merges. A minute later both must
     have the same forward extremities. In the control the messages merge nothing."""

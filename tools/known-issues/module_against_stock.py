@@ -23,6 +23,15 @@ def make_past(owner, moderator, troll, guest, witnesses, version):
     return room, moderator.set(room, "m.room.name", {"name": "secret"})
 
 
+def learn_keys(home, witnesses, owner):
+    """A stock Synapse drops the join of a server that is down when its key is needed. The module gets no such help."""
+    lobby = owner.create()
+    for witness in witnesses:
+        witness.settle_in(lobby, [owner.home], 60)
+    home.admin.join(lobby, owner.home)
+    require(within(60, lambda: all(home.admin.get(lobby, MEMBER, it.user) for it in witnesses)), "a witness's join does not arrive")
+
+
 def seen_by(user, room):
     """The state, and all from the later join on. The order of concurrent events may differ."""
     state = {(it["type"], it["state_key"]): (it["event_id"], it["content"]) for it in user.ok(room, "GET", "state")}
@@ -39,6 +48,7 @@ def join_both(fault):
     with set_up():
         users = owner, moderator, troll, _ = origin.admin, *map(origin.user, ("moderator", "troll", "guest"))
         rooms = dict(make_past(*users, witnesses, version) for version in VERSIONS)
+        learn_keys(stock, witnesses, owner)
         to_origin.held.add("/state")  # as slow as a large room's members
         for room in rooms:
             for home in (stock, ours):
@@ -62,9 +72,6 @@ def join_both(fault):
     def compare():
         for version, room in zip(VERSIONS, rooms, strict=True):
             theirs, own = (seen_by(it.admin, room) for it in (stock, ours))
-            # A stock Synapse drops the join of a server that is down when its key is needed. The module must have the true one.
-            at_origin = seen_by(owner, room)
-            theirs = {(MEMBER, it.user): at_origin[MEMBER, it.user] for it in witnesses} | theirs
             differences = {key: (theirs.get(key), own.get(key)) for key in theirs | own if theirs.get(key) != own.get(key)}
             require(not differences, f"in version {version}, without and with the module: {differences}")
             require(own[MEMBER, troll.id][1]["membership"] == "ban" and "secret" not in str(own), f"both show {own}")

@@ -24,7 +24,7 @@ from lib.hostile import (
     signature,
 )
 from lib.joins import Reader, try_send
-from lib.leads import TwoBranches
+from lib.leads import TwoBranches, is_spam
 from lib.members import Front, Links
 from lib.scenarios import (
     CONTROL,
@@ -43,16 +43,16 @@ KEPT_BY_REDACTION.update({"m.room.history_visibility": ["history_visibility"], "
 
 
 class PolicyServer(Hostile):
-    """An honest one. It signs all that lacks its `word`, unless it has an `error` to give."""
+    """An honest one. It signs all but spam, unless it has an `error` to give."""
 
     def __init__(self):
         super().__init__(ACCOMPLICE)
-        self.agent, self.policy_key, self.word, self.error, self.stock_reply = "Synapse/1", new_key(), b"spam", None, REFUSAL
+        self.agent, self.policy_key, self.error, self.stock_reply = "Synapse/1", new_key(), None, REFUSAL
         self.entry, self.answer = {"via": self.name, "public_keys": {"ed25519": public(self.policy_key)}}, self._judge
         self.before_signing = lambda event: None
 
     def _judge(self, path, request):
-        if path.endswith("/sign") and not self.error and self.word not in request:
+        if path.endswith("/sign") and not self.error and not is_spam(request):
             event = {name: it for name, it in json.loads(request).items() if name != "unsigned"}
             self.before_signing(event)
             return {self.name: {"ed25519:policy_server": signature(self.policy_key, redacted(event))}}
@@ -235,6 +235,7 @@ def later_policy_server_hides_no_earlier_message():
     require(set(shown.values()) == {2}, f"two messages got 200 while no policy server was in force. So many of them are shown: {shown}")
 
 
+@must_hold
 def renewed_ban_outlasts_forks_around_its_renewal():
     """A message from before a ban arrives while its moderator is demoted, so that the ban is reset where it is sent again.
     Two more forks follow. In the control that first message does not come."""

@@ -92,13 +92,19 @@ class TwoBranches(Room):
         self.settle()
 
 
+def is_spam(event):
+    """Only its words count, since the random bytes of an ID, a hash or a signature can spell anything."""
+    content = json.loads(event)["content"]
+    return any("spam" in content.get(field, "") for field in ("body", "reason", "displayname"))
+
+
 @set_up()
 def name_policy_server(owner, other, room):
     """It refuses every event with the word "spam", and calls its `before_signing` for the others."""
     server, key = Hostile(), new_key()
 
     def answer(path, request):
-        if path.endswith("/sign") and b"spam" not in request:
+        if path.endswith("/sign") and not is_spam(request):
             server.before_signing(event := {name: it for name, it in json.loads(request).items() if name != "unsigned"})
             return {server.name: {"ed25519:policy_server": signature(key, redacted(event))}}
         return "/send/" in path and {"pdus": {"$taken": {}}}

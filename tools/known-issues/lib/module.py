@@ -175,6 +175,7 @@ class Front:
                     self.send_response(status or 502)
                     self.send_header("Content-Type", "application/json")
                     self.send_header("Content-Length", len(body))
+                    self.send_header("Connection", "close")  # or Synapse may send its next request into the closing connection
                     self.end_headers()
                     self.wfile.write(body)
 

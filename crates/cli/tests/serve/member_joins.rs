@@ -567,7 +567,8 @@ fn a_join_is_not_taken_for_undone_because_its_check_cannot_read_the_invite() {
     };
     let member = ("m.room.member", user.as_str());
     let rule = write(creator.sender(), ("m.room.join_rules", ""), json!({"join_rule": "invite"}));
-    let invite = write(creator.sender(), member, json!({"membership": "invite", "reason": "zq7"}));
+    let content = json!({"membership": "invite", "reason": "to be spoilt"});
+    let invite = write(creator.sender(), member, content);
     let join = write(&user, member, json!({"membership": "join"}));
     let rule = signed_by_creator(&cast, rule);
     cast.room.events.push(rule.clone());
@@ -583,7 +584,7 @@ fn a_join_is_not_taken_for_undone_because_its_check_cannot_read_the_invite() {
     let spoil = |room: &mut LiveRoom| {
         let mut place = None;
         room.log_mut().scan(&mut |at, record| {
-            place = record.windows(3).any(|it| it == b"zq7").then_some(at).or(place);
+            place = record.windows(12).any(|it| it == b"to be spoilt").then_some(at).or(place);
             Ok(())
         })?;
         Ok::<_, roomstate_node::JobError>(room.log_mut().replace(place.unwrap(), &[0])?)
