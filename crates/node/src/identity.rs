@@ -233,10 +233,16 @@ fn recall_secrets(
 }
 
 /// Copies the secrets that lie in the data folder to its notes, since they are in no backup.
-pub(crate) fn note_secrets(path: &Path, folder: &Folder) {
+/// A failing disk stops the server, since a restore would bring back the key that those notes still have.
+pub(crate) fn note_secrets(path: &Path, folder: &Folder) -> Result<()> {
     let secrets = secrets_and_copies(path, folder);
-    if let Err(error) = secrets.iter().try_for_each(|(file, copy)| copy_secret(file, copy)) {
-        tracing::warn!("cannot keep the signing key outside the data folder: {error:#}");
+    let noted = secrets.iter().try_for_each(|(file, copy)| copy_secret(file, copy));
+    match noted.context("cannot keep the signing key outside the data folder") {
+        Err(error) if !error.downcast_ref().is_some_and(roomstate_store::is_disk_failure) => {
+            tracing::warn!("{error:#}");
+            Ok(())
+        }
+        noted => noted,
     }
 }
 

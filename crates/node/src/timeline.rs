@@ -23,6 +23,8 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 const RECENT: usize = 512;
 /// A log's fingerprint covers its length and this many of its last events.
 const FINGERPRINTED: usize = 256;
+/// So far back a resident looks for events that the member before it may have given. A long partition fits.
+const SEARCHED_FOR_BRANCHES: usize = 40_000;
 /// A token for scrolling back names at most this many events, so that it fits in the 8 KiB that proxies take.
 const MAX_LINKS: usize = 64;
 
@@ -364,8 +366,13 @@ fn handed_over(
     };
     let start =
         from.position.saturating_sub(handover.first).min(handover.events.len() as u64) as usize;
-    let ids = handover.events.iter().skip(start).take(limit);
-    let positions = Vec::from_iter(ids.filter_map(|id| room.position(id)));
+    let position = |(index, id)| {
+        let is_repeat = handover.repeats.binary_search(&index).is_ok();
+        room.position(id).filter(|&it| !(is_repeat && room.is_redacted_at(it)))
+    };
+    let ids = handover.events.iter().enumerate().skip(start).take(limit);
+    let (holes, positions): (Vec<_>, Vec<_>) =
+        ids.filter_map(position).partition(|it| *it == Position::FIRST);
     let is_last = start + limit >= handover.events.len();
     let next = match is_last {
         false => {
@@ -377,7 +384,10 @@ fn handed_over(
         }
     };
     let (events, lacks_some) = judge_old(room, positions)?;
-    let is_limited = lacks_some || from.position < handover.first || handover.is_limited && is_last;
+    let is_limited = lacks_some
+        || !holes.is_empty()
+        || from.position < handover.first
+        || handover.is_limited && is_last;
     Ok(Batch { events, next: Some(next), is_limited, has_gap: false })
 }
 
@@ -385,14 +395,17 @@ fn handed_over(
 fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
     room.require_serving()?;
     let after = |id: &EventId| room.position(id).map(|position| position + 1);
+    let mut may_repeat = false;
     let wanted = match from {
         None => Some(room.end()),
         Some(Token::UpTo(id, print)) => after(&id).filter(|end| fingerprint(room, *end) == print),
-        Some(Token::Below(links)) => links
-            .iter()
-            .filter(|it| !crate::member::is_given(it))
-            .filter_map(|link| after(&link.id))
-            .max(),
+        Some(Token::Below(links)) => {
+            let open = links.iter().filter(|it| !crate::member::is_given(it));
+            let ids = Vec::from_iter(open.map(|it| it.id));
+            let end = ids.iter().filter_map(after).max();
+            may_repeat = end.is_some_and(|end| has_other_branch(room, &ids, end));
+            end
+        }
         Some(_) => return Err(expired()),
     };
     // A log that was refilled has another order, so the client begins again.
@@ -404,7 +417,22 @@ fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result
     events.reverse();
     let next = (start > Position::FIRST)
         .then(|| Token::UpTo(room.id_at(start.back(1)), fingerprint(room, start)));
-    Ok(Batch { events, next, is_limited: wanted.is_none() || lacks_some, has_gap: false })
+    Ok(Batch {
+        events,
+        next,
+        is_limited: wanted.is_none() || may_repeat || lacks_some,
+        has_gap: false,
+    })
+}
+
+/// Whether the log's last events before `end` include some that do not precede the `tips`. A member, whose pages
+/// have another order, may have given those already.
+fn has_other_branch(room: &LiveRoom, tips: &[EventId], end: Position) -> bool {
+    let start = end.back(SEARCHED_FOR_BRANCHES);
+    let ancestors = room.events_between(tips, &[], SEARCHED_FOR_BRANCHES, SEARCHED_FOR_BRANCHES);
+    let ancestors = HashSet::<_>::from_iter(ancestors);
+    // The walk may end one short of the window.
+    start.until(end).skip(1).any(|it| !ancestors.contains(&it) && !room.is_outlier_at(it))
 }
 
 fn judge(

@@ -147,9 +147,12 @@ pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Route
     if server.replicas().all().is_empty() {
         server.mark_rooms(false)?;
     }
-    let clients = open_for_users(server)?;
+    let host = Arc::new(UserHost(Arc::downgrade(server)));
+    let users = server.users.get_or_init(|| Users::new(server.rooms.clone(), host.clone()));
     server.members.start();
     server.joins.resume(Arc::new(server.matrix.clone()))?;
+    // Until now a room that is being joined was unknown, and what clients are owed there would be given up.
+    let clients = open_for_clients(server, users, host)?;
     start_tasks(server);
     let _ = server.listening.set(());
     let polls =
@@ -193,9 +196,7 @@ fn outdate_other_folders(server: &Server) -> Result<()> {
     Ok(())
 }
 
-fn open_for_users(server: &Arc<Server>) -> Result<ClientApi> {
-    let host = Arc::new(UserHost(Arc::downgrade(server)));
-    let users = server.users.get_or_init(|| Users::new(server.rooms.clone(), host.clone()));
+fn open_for_clients(server: &Server, users: &Users, host: Arc<UserHost>) -> Result<ClientApi> {
     let clients = ClientApi::load(roomstate_client::Parts {
         context: server.rooms.context().clone(),
         replicas: server.replicas().clone(),

@@ -149,7 +149,9 @@ impl Reader {
         let found = self.source.read_timeline(move |view| {
             Box::pin(async move {
                 view.require_fit(&extent)?;
-                let found = Vec::from_iter(view.event(&extent, id).await?);
+                let mut found = Vec::from_iter(view.event(&extent, id).await?);
+                // Its redaction may still be on its way, and its sender knows that it exists.
+                found.iter_mut().for_each(|it| it.lacks_content &= it.pdu.sender() != user);
                 timeline_of(view, (&extent, found), &EventFilter::default(), Some(&user)).await
             })
         });

@@ -22,6 +22,7 @@ use serde_json::{Value, json};
 use crate::abusing::export;
 use crate::federating::import;
 use crate::harness::{BINARY, Node, eventually};
+use crate::joining::last_status;
 use crate::members::Reader;
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::scene::{MEMBER, Player, Scene, Sketch};
@@ -228,6 +229,32 @@ fn a_member_gives_a_message_again_whose_content_the_residents_have_got_only_late
     reader.events.clear();
     reader.until(&member, &id.to_string());
     assert_eq!(reader.bodies(), ["Hi"]);
+}
+
+#[test]
+fn a_former_member_does_not_give_a_blank_message_again_once_it_is_redacted() {
+    let scene = Scene::new(3);
+    let (member, player) = (join_as_member(&scene), scene.add_player());
+    scene.converge();
+    let (mut sketch, mut reader) = (scene.sketch(0), Reader::new(&scene.room_id));
+    let id =
+        sketch.write(&player, &[sketch.head()], ("m.room.message", None), json!({"body": "Hi"}));
+    let whole = sketch.take_unsent();
+    import(&scene.residents[0], &[whole[0].redacted()]);
+    reader.until(&member, &id.to_string());
+    scene.residents.iter().for_each(|resident| import(resident, &whole));
+    let via = [&scene.residents[0].name];
+    let join = json!({"user": member.user("new"), "via": via, "until": "resident"});
+    last_status(&member.in_room(&scene.room_id, "join", join));
+    eventually(|| {
+        let state = member.get(&scene.path("state"));
+        state.status == 200 && state.json["member"].is_null()
+    });
+
+    let redaction = scene.send(0, "m.room.redaction", None, json!({"redacts": id}));
+    eventually(|| member.get(&scene.path(&format!("state/{redaction}"))).status == 200);
+    reader.until(&member, &redaction.to_string());
+    assert_eq!(reader.events.iter().filter(|it| it["event_id"] == json!(id)).count(), 1);
 }
 
 #[test]

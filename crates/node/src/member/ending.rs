@@ -34,7 +34,11 @@ pub(crate) enum Successor {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
     /// The member's last events, and then those of the room that it had not got yet.
+    /// The create event stands for a position at which clients are told that events are missing.
     pub events: Vec<EventId>,
+    /// The indices of those that have come before. They come again only with their content.
+    #[serde(default)]
+    pub repeats: Vec<usize>,
     /// The position of the first of them in the member's timeline.
     pub first: u64,
     /// Whether the member lacked more events than could be listed.

@@ -201,7 +201,8 @@ fn take_over(
     };
     let others = positions.into_iter().map(|it| room.id_at(it)).filter(|id| !blanks.contains(id));
     let events = blanks.iter().filter(is_whole).copied().chain(others).collect();
-    Ok(Some(Handover { events, first: 0, is_limited, newest: room.id_at(room.end().back(1)) }))
+    let newest = room.id_at(room.end().back(1));
+    Ok(Some(Handover { events, repeats: Vec::new(), first: 0, is_limited, newest }))
 }
 
 /// Puts the timeline's last events before those of the `handover` that it lacks, and ends the membership.
@@ -216,11 +217,12 @@ fn end_timeline(
     handover.is_limited |= suspects::all(member, database)?.iter().any(is_unjudged);
     let mut unseen = Vec::new();
     for id in handover.events {
-        let is_new = match Row::of(member, database, &id)? {
+        let row = Row::of(member, database, &id)?;
+        let is_new = match &row {
             Some(row) => row.is_blank(),
             None => !has_had(member, database, &id)?,
         };
-        unseen.extend(is_new.then_some(id));
+        unseen.extend(is_new.then_some((id, row.is_some())));
     }
     // Those whose parents the room lacks wait outside it.
     for event in view.outbox[..outgoing::committed(&view.outbox)].iter().map(|it| &it.pdu) {
@@ -235,13 +237,18 @@ fn end_timeline(
         (extent.first.max(extent.next.saturating_sub(HANDED_OVER)), Vec::new());
     for position in first..extent.next {
         let entry = entry_at(member, database, position)?;
-        events.push(entry.map_or(member.create.id(), |entry| entry.event.pdu.id()));
+        events.push(
+            entry.map_or((member.create.id(), false), |it| (it.event.pdu.id(), it.is_repeat)),
+        );
     }
     events.extend(unseen);
+    let repeats = (0..events.len()).filter(|&index| events[index].1).collect();
+    let events = events.into_iter().map(|it| it.0).collect();
     member.tables.erase_timeline(database)?;
     extent.first = extent.next;
     prune(member, database, extent, 0)?;
-    view.progress.ending = Some(Ending::Resident(Handover { events, first, ..handover }.into()));
+    view.progress.ending =
+        Some(Ending::Resident(Handover { events, repeats, first, ..handover }.into()));
     view.progress.gaps = Default::default();
     Ok(())
 }

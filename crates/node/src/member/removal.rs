@@ -1,10 +1,13 @@
 //! Losing the place in a room, and getting it back when a merge undoes that.
 
 use std::collections::BTreeSet;
+use std::io;
 
+use roomstate_certificate::chunk::Range;
 use roomstate_certificate::frame::{self, Frame};
 use roomstate_certificate::{At, Claim, Hash, Link};
 use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_protocol::feed::wire::{Place, PlaceRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::SERVER_ACL;
 use roomstate_store::Database;
@@ -15,7 +18,7 @@ use super::entries::entry_of;
 use super::paging::Wanted;
 use super::progress::ids_of;
 use super::redactions::Reaches;
-use super::{Inner, Member, TIMERS, View, gaps, timeline};
+use super::{Inner, Member, MemberError, TIMERS, View, gaps, timeline};
 use crate::rooms::membership_of;
 
 /// How often the page with the removal is asked for, before the membership ends without it.
@@ -143,7 +146,42 @@ pub(super) async fn come_back(member: &Member) {
                 Ok(())
             };
             let _ = member.write(resume).await;
+        } else if has_lost_last_state(member).await.unwrap_or(false) {
+            let _ = member.write(give_up_last_state).await;
         }
+    }
+}
+
+/// Whether a merge has put another removal in the place of the one that ended the membership. Nobody
+/// answers for the state of the first any more.
+async fn has_lost_last_state(member: &Member) -> Result<bool, MemberError> {
+    let Some((ours, state_hash)) = member.view.borrow().progress.last_readable.clone() else {
+        return Ok(false);
+    };
+    let read = |place| match place {
+        Place::Removed(last) => Some(BTreeSet::from_iter(last)),
+        Place::Residents(_) => None,
+    };
+    let named = member.agreed_answer("place", &PlaceRequest { join: member.join() }, read).await?;
+    let Some(named) = named.filter(|named| !ours.iter().all(|it| named.contains(it))) else {
+        return Ok(false);
+    };
+    let readable = member.ancestors_among(&ours, &Vec::from_iter(named)).await?;
+    let Some(state_hash) = state_hash.parse().ok().filter(|_| readable.len() < ours.len()) else {
+        return Ok(false);
+    };
+    // A room that anybody may read still answers.
+    let create = [Range::entry("m.room.create", "")];
+    Ok(member.fetch_chunks(&At::heads(ours), state_hash, &create).await.is_err())
+}
+
+fn give_up_last_state(member: &Inner, database: &mut Database, view: &mut View) -> io::Result<()> {
+    if view.progress.last_readable.take().is_none() {
+        return Ok(());
+    }
+    match std::mem::take(&mut view.progress.gaps).iter().any(Option::is_some) {
+        true => gaps::leave_unfilled(member, database, view),
+        false => Ok(()),
     }
 }
 

@@ -125,7 +125,7 @@ impl Context {
         let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
-        identity::note_secrets(&key_file, &folder);
+        identity::note_secrets(&key_file, &folder)?;
         let context = Self {
             budget: budget(Timers::DEFAULT.admission.budget_burst),
             bulk_budget: budget(Timers::DEFAULT.admission.bulk_budget_burst),

@@ -227,6 +227,16 @@ impl<L: Log> Room<L> {
             .collect()
     }
 
+    /// Whether an event before a position is erased by a redaction from there on that no longer names it.
+    pub fn is_erased_unnamed_before(&self, first: Position) -> bool {
+        self.dag.redactions.targets.iter().any(|(&redaction, target)| {
+            let redaction = Position::of(redaction);
+            redaction >= first
+                && self.is_redacted_at(redaction)
+                && self.position(target).is_some_and(|it| it < first)
+        })
+    }
+
     /// How far a redaction was judged to reach, unless its erased target shows that in an export. The target
     /// comes with it if this copy no longer names that.
     pub fn reach_to_export(

@@ -318,11 +318,16 @@ async fn resume_after(
     token: &str,
 ) -> Result<usize, MatrixError> {
     let earlier = token.split_once('.').and_then(|(earlier, _)| earlier.parse().ok());
-    match earlier.filter(|earlier| *earlier <= length) {
-        Some(earlier) if token_of(room, incarnation, earlier).await? == token => Ok(earlier),
-        _ => Err(MatrixError::invalid_param(
-            "that export was not of the events that this server now has first: export all of them",
-        )),
+    let refuse = |why| Err(MatrixError::invalid_param(format!("{why}: export all of them")));
+    let earlier = match earlier.filter(|earlier| *earlier <= length) {
+        Some(earlier) if token_of(room, incarnation, earlier).await? == token => earlier,
+        _ => return refuse("that export was not of the events that this server now has first"),
+    };
+    // No import erases a whole event on an unsigned mark.
+    let look = move |room: &mut LiveRoom| Ok(room.is_erased_unnamed_before(Position::new(earlier)));
+    match room.run_admitted(Priority::Bulk, look).await? {
+        true => refuse("one of that export's events is erased, and no later event names it"),
+        false => Ok(earlier),
     }
 }
 
