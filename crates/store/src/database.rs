@@ -651,8 +651,12 @@ impl Database {
         if is_there { Ok(()) } else { Err(self.fail(damage(format!("record {at} is gone")))) }
     }
 
+    /// Returns the first failure. Later ones may only follow from it, and then prove no damage.
     fn fail(&mut self, error: io::Error) -> io::Error {
-        self.failure.get_or_insert_with(|| copy_of(&error));
+        if let Some(first) = &self.failure {
+            return copy_of(first);
+        }
+        self.failure = Some(copy_of(&error));
         error
     }
 }
