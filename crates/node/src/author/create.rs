@@ -67,8 +67,8 @@ impl Author {
             let events = drafts.iter().map(|it| (&it.event_type, &it.state_key, &it.content));
             retries::digest(&(&asked, Vec::from_iter(events), fingerprint))
         });
-        let left = request.and_then(|request| self.refusals.take(request));
-        let left = left.and_then(|id| self.find_room(|create| create.id() == id));
+        let attempt = self.refusals.take(request);
+        let left = attempt.left.and_then(|id| self.find_room(|create| create.id() == id));
         let is_unused = |room: &RoomHandle| room.summary().resolved <= 1 + drafts.len();
         let room = match left.filter(|it| fingerprint.is_none() || is_unused(it)) {
             Some(room) => room,
@@ -83,9 +83,12 @@ impl Author {
             Ok((events.iter().map(Pdu::id).collect(), copies))
         };
         match finish.await {
-            Ok((events, copies)) => Ok((room, events, copies)),
+            Ok((events, copies)) => {
+                attempt.end();
+                Ok((room, events, copies))
+            }
             Err(cause) => {
-                self.refusals.remember(request, room.create().id());
+                attempt.leave(room.create().id());
                 Err(AuthorError::RoomLeft { cause, room_id: room.room_id().into() })
             }
         }

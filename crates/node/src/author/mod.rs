@@ -164,11 +164,9 @@ impl Author {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let (transaction, request) = retries::identify(room.room_id(), &draft, txn_id)?;
 
-        let event = match request.and_then(|request| self.refusals.take(request)) {
-            Some(id) => {
-                let read = room.run_admitted(Priority::Live, move |room| Ok(room.event(&id)?));
-                read.await.inspect_err(|_| self.refusals.remember(request, id))?
-            }
+        let attempt = self.refusals.take(request);
+        let event = match attempt.left {
+            Some(id) => room.run_admitted(Priority::Live, move |room| Ok(room.event(&id)?)).await?,
             None => None,
         };
         let event = match event {
@@ -184,11 +182,12 @@ impl Author {
         };
         match acknowledge.await {
             Ok(copies) => {
+                attempt.end();
                 self.discard_plan_of(&event, transaction);
                 Ok((event, copies))
             }
             Err(cause) => {
-                self.refusals.remember(request, event.id());
+                attempt.leave(event.id());
                 Err(AuthorError::EventLeft { cause, event_id: event.id() })
             }
         }

@@ -312,7 +312,7 @@ struct Remembered {
 }
 
 impl Refusals {
-    pub fn remember(&self, request: Option<Digest>, left: EventId) {
+    fn remember(&self, request: Option<Digest>, left: EventId) {
         let Some(request) = request else { return };
         let (expiry, mut remembered) =
             (now().time + Timers::DEFAULT.author.refusal_memory, self.0.lock());
@@ -320,13 +320,43 @@ impl Refusals {
         remembered.expiries.push_back((expiry, request));
     }
 
-    /// What an equal request has left behind. Only one retry gets it.
-    pub fn take(&self, request: Digest) -> Option<EventId> {
+    /// What an equal request has left behind. Only one retry at a time gets it.
+    pub fn take(&self, request: Option<Digest>) -> Attempt<'_> {
+        Attempt { refusals: self, request, left: request.and_then(|it| self.pop(it)) }
+    }
+
+    fn pop(&self, request: Digest) -> Option<EventId> {
         let (now, mut remembered) = (now().time, self.0.lock());
         while let Some((_, expired)) = remembered.expiries.pop_front_if(|(at, _)| *at <= now) {
             remembered.pop_if(expired, |expiry| expiry <= now);
         }
         remembered.pop_if(request, |_| true)
+    }
+}
+
+/// One try of a request. Unless it [ends](Self::end) the request, the next try gets what is `left`, also
+/// if this one's client hangs up.
+pub(crate) struct Attempt<'a> {
+    refusals: &'a Refusals,
+    request: Option<Digest>,
+    pub left: Option<EventId>,
+}
+
+impl Attempt<'_> {
+    pub fn end(mut self) {
+        self.left = None;
+    }
+
+    pub fn leave(mut self, left: EventId) {
+        self.left = Some(left);
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if let Some(left) = self.left {
+            self.refusals.remember(self.request, left);
+        }
     }
 }
 

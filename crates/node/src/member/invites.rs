@@ -6,9 +6,9 @@
 
 use roomstate_event::Pdu;
 use roomstate_federation::now;
-use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
+use super::authoring::Turn;
 use super::sending::Made;
 use super::{Member, MemberError, TIMERS, View, plans};
 use crate::Draft;
@@ -105,7 +105,7 @@ impl Member {
         }
     }
 
-    pub(super) async fn turn_with_empty_outbox(&self) -> Result<MutexGuard<'_, ()>, MemberError> {
+    pub(super) async fn turn_with_empty_outbox(&self) -> Result<Turn<'_>, MemberError> {
         let turn = self.authoring.lock().await;
         let emptied = self.until(|view| match &view.progress.ending {
             Some(ending) => Some(Err(ending.into())),

@@ -7,6 +7,7 @@
 
 mod ancestry;
 mod answers;
+mod authoring;
 mod banned;
 mod bans;
 mod blanks;
@@ -174,7 +175,7 @@ pub struct Inner {
     /// Held from reading the view, through the transaction, until the new view is published.
     writing: Mutex<()>,
     /// Held while an event is made, so that each cites the one before.
-    authoring: tokio::sync::Mutex<()>,
+    authoring: authoring::Authoring,
     /// Taken before that, and held while the event's plan is saved too. A restriction without a plan goes first.
     planning: tokio::sync::Mutex<()>,
     /// Taken before both, so that the restrictions of one entry keep their order.
@@ -564,7 +565,7 @@ impl Member {
             ),
             view: watch::Sender::new(view),
             writing: Mutex::default(),
-            authoring: tokio::sync::Mutex::default(),
+            authoring: Default::default(),
             planning: tokio::sync::Mutex::default(),
             restricting: Turns::default(),
             given_up: Mutex::default(),
@@ -858,9 +859,9 @@ impl Member {
         &self,
         work: impl FnOnce(&Inner, View) -> Result<T, MemberError> + Send + 'static,
     ) -> Result<T, MemberError> {
-        let member = self.clone();
+        let (member, turn) = (self.clone(), self.authoring.prolong());
         let working = crate::blocking::spawn(move || {
-            let _writing = member.writing.lock();
+            let (_turn, _writing) = (turn, member.writing.lock());
             let view = member.view.borrow().clone();
             work(&member, view)
         });

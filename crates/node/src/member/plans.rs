@@ -7,8 +7,8 @@ use futures::future::try_join_all;
 use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::wire::MAX_HEADS;
-use tokio::sync::MutexGuard;
 
+use super::authoring::Turn;
 use super::sending::Made;
 use super::{Member, MemberError, Proven, View};
 use crate::JobError;
@@ -24,7 +24,7 @@ impl Member {
         planner: &Planner,
         event: Pdu,
         before: &View,
-    ) -> Result<(Pdu, MutexGuard<'_, ()>), MemberError> {
+    ) -> Result<(Pdu, Turn<'_>), MemberError> {
         planner.save_for_outbox(&event, before.progress.join).await.map_err(refusal)?;
         let turn = self.authoring.lock().await;
         if !self.is_overtaken(&event, before) {

@@ -56,19 +56,19 @@ impl Member {
         if let Some(event) = self.planned_event(planner.filter(|it| it.has_copies())).await? {
             self.enqueue_alone(event, &before, planner).await?;
         }
-        let left = request.and_then(|request| self.refusals.take(request));
-        let event = match left.filter(|id| self.failure_of(id).is_none()) {
-            Some(id) => {
-                self.own_event(id).await.inspect_err(|_| self.refusals.remember(request, id))?
-            }
+        let mut attempt = self.refusals.take(request);
+        attempt.left.take_if(|id| self.failure_of(id).is_some());
+        let event = match attempt.left {
+            Some(id) => self.own_event(id).await?,
             None => self.make_once(draft, planner).await?,
         };
         match self.deliver(&event.id()).await {
             Err(error @ MemberError::Undelivered(..)) => {
-                self.refusals.remember(request, event.id());
+                attempt.leave(event.id());
                 Err(error)
             }
             outcome => {
+                attempt.end();
                 planner
                     .filter(|it| it.has_copies() && outcome.is_ok())
                     .inspect(|it| it.discard_soon());
