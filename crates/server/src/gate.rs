@@ -62,6 +62,10 @@ const AT_AN_EVENT: [&str; 8] = [
 /// The one among them that has neither the present nor any content, so that only its denial can be old.
 const STATE_AT_AN_EVENT: &str = "/state/{event_id}";
 
+/// The routes whose path names no room, and that vouch for a room's present or give its content.
+const ABOUT_ANY_ROOM: [&str; 2] =
+    ["/_roomstate/v1/quiet_rooms", "/_matrix/federation/v1/event/{event_id}"];
+
 /// Answers 503 in place of the route while its room is gated, and in place of its 404 while a loss
 /// may be the cause.
 pub(crate) async fn guard(
@@ -76,6 +80,9 @@ pub(crate) async fn guard(
     };
     if is_among(&HANDING_OVER) || route.as_str().starts_with("/_matrix/key/") {
         return Ok(next.run(request).await);
+    }
+    if ABOUT_ANY_ROOM.contains(&route.as_str()) {
+        require_in_sync(&server, request.method())?;
     }
     let mut parameters = path.iter().flatten();
     let room_id = parameters.find(|(name, _)| *name == "room_id").map(|(_, id)| RoomId::from(id));
