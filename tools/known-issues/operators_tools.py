@@ -5,8 +5,9 @@ import shutil
 import time
 
 from lib.clients import Person, become_member
-from lib.federation import patiently, require_alike, start_all
+from lib.federation import API, patiently, require_alike, start_all
 from lib.operating import Operated, Upgraded
+from lib.replicas_disk import OnFaultyDisk
 from lib.scenarios import (
     CONTROL,
     FOLDER,
@@ -128,6 +129,7 @@ def start_without_a_free_inode_exits_with_1():
     require(server.process.poll() in (None, 1), f"it exits with {server.process.poll()}: {server.log.read_text()[-70:]}")
 
 
+@must_hold
 def deletions_without_a_leave_destroy_no_undelivered_event():
     """While C is down, A acknowledges a message, which B gets. A and then B delete the room, unforced, and A's user has not left.
     One must refuse, or C must get the message. In the control A's user leaves first."""
@@ -144,6 +146,46 @@ def deletions_without_a_leave_destroy_no_undelivered_event():
     require_kept(room, event, [a, b], c)
 
 
+@must_hold
+def deletion_counts_a_resident_that_it_has_not_met():
+    """C joins through B while A is down, and goes down itself. B leaves. A's user talks and leaves, and A deletes the room, unforced.
+    That must be refused, or C must get the message. In the control A has met C."""
+    with set_up():
+        start_all(servers := [Operated(label) for label in "ABC"])
+        a, b, c = servers
+        a.settle_in(room := b.create(), [b])
+        require_alike([a, b], room, a.say(room))
+        time.sleep(3)  # for them to meet each other
+        CONTROL or a.stop()
+        c.settle_in(room, [b])
+        time.sleep(3)
+        c.stop()
+        CONTROL or a.start()
+        require_alike([a, b], room, b.set_membership(room, b.user, "leave"))
+        event = a.say(room)
+        a.set_membership(room, a.user, "leave")
+    require_kept(room, event, [a], c)
+
+
+@must_hold
+def deletion_takes_no_word_of_a_server_that_has_gone():
+    """While C is down, A acknowledges a message, which B gets. A deletes the room, and is shut down. B's unforced deletion must be
+    refused, or C must get the message. In the control C is up until it has that."""
+    with set_up():
+        start_all(servers := [Operated(label) for label in "ABC"])
+        a, b, c = servers
+        b.settle_in(room := a.create(), [a])
+        c.settle_in(room, [a])
+        require_alike(servers, room, c.say(room))
+        CONTROL or c.stop()
+        require_alike(servers if CONTROL else [a, b], room, event := a.say(room))
+        CONTROL and c.stop()
+        a.do("delete-room", room)
+        a.stop()
+    require_kept(room, event, [b], c)
+
+
+@must_hold
 def deletions_after_a_move_destroy_no_event_of_a_member():
     """While the resident C is down, a member's message is acknowledged on its witness, which is then moved as events. The witness and
     the member delete the room, unforced. One must refuse, or C must get the message. In the control the witness only restarts."""
@@ -180,6 +222,7 @@ def earlier_join_undoes_no_later_deletion():
     throughout(35, lambda: require(b.event(room, event).status != 200, "the deleted room is back"))
 
 
+@must_hold
 def deletions_destroy_no_undelivered_event_of_a_lost_replica():
     """While C is down, the replica A acknowledges a message, and loses its disk. Before it is back, both other replicas delete the room,
     unforced. One must refuse, or C must get the message. In the control A keeps its disk."""
@@ -222,7 +265,28 @@ def old_machine_is_noticed_beside_a_replica_of_the_earlier_version():
     require(a.status()["losses"], "the old disk passes for current")
 
 
+@must_hold
+def failure_at_the_end_of_a_backup_damages_nothing():
+    """One fsync of the folder of rooms fails, while a backup gives a room's file back. So does a disk without a free inode. The server may exit,
+    but its intact room must serve after a restart. In the control no fsync fails."""
+    with set_up():
+        server = OnFaultyDisk("A")
+        server.faults = {"FAILING_SYNC": "*/rooms"}
+        event = server.start().say(room := server.create())
+        CONTROL or server.is_bad.touch()
+        server.call(f"{API}/backup")
+        time.sleep(2)
+        server.kill()
+        server.launch()
+        server.gets_ready(10)
+    require(not (losses := server.losses()), f"the state gets {server.state(room).status}, after a false loss: {losses and losses[0]['detail']}")
+    require(server.state(room, event).status == 200, "an acknowledged event is gone")
+
+
 run([
+    failure_at_the_end_of_a_backup_damages_nothing,
+    deletion_counts_a_resident_that_it_has_not_met,
+    deletion_takes_no_word_of_a_server_that_has_gone,
     deletions_destroy_no_undelivered_event_of_a_lost_replica,
     old_machine_is_noticed_beside_a_replica_of_the_earlier_version,
     deletions_without_a_leave_destroy_no_undelivered_event,

@@ -1,6 +1,7 @@
 //! Finding out which of this server's events no other resident has yet.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -23,128 +24,183 @@ const ASKED_AT_ONCE: usize = 32;
 type Removals = BTreeMap<ServerName, Vec<EventId>>;
 
 /// Who is asked for a room's events.
+#[derive(Clone)]
 enum Holders {
     Residents,
     Former(Removals),
-    /// The servers with a joined user, where no resident is known, as after a move. They are owed only our own events.
+    /// The other servers with a joined user, where no known resident holds the room, as after a move or an import. Most may never
+    /// have held it, so a silent one is taken to have what it has made.
     Unmet,
-    /// The residents and the joined replicas of a server without a user, which owes them what members have handed to it.
-    OfTaken(HashSet<EventId>),
+    /// The residents and the joined replicas of a server without a user. It owes them what those replicas have made,
+    /// and these events, which members have handed to it. Residents need show it nothing, so a replica counts that has a
+    /// user, and thus guards those events itself.
+    OfMirror(HashSet<EventId>),
+}
+
+/// What the servers that were asked have said.
+#[derive(Clone, Default)]
+struct Answers {
+    /// The events that they have given.
+    given: Vec<EventId>,
+    /// Those that hold the room now. Only of them does it count what they have made, or have shown earlier.
+    holding: BTreeSet<ServerName>,
+    /// Those that do not, such as members. They may have let go of their events because we have them.
+    lacking: BTreeSet<ServerName>,
+}
+
+/// What some servers are owed.
+enum Unshown {
+    Events(Vec<EventId>),
+    /// Each silent one has shown earlier that it has what the others lack.
+    NoneIfSilentOnesHold,
+    /// None of them holds the room.
+    NoHolder,
+}
+
+impl Unshown {
+    fn events(self) -> Vec<EventId> {
+        if let Self::Events(events) = self { events } else { Vec::new() }
+    }
 }
 
 impl Syncing {
     /// The accepted events that none of a room's known residents has shown to have. One is enough, since residents
-    /// pass events on. Replicas do not count. Once no resident is left, the former ones are owed those of our users and
-    /// of the servers that have left, up to their removal. The `followers` speak only Matrix, and have lists of their own.
+    /// pass events on. Replicas do not count. Once no resident is left, the other joined servers are owed those of our users,
+    /// and the former residents too, up to their removal. The `followers` speak only Matrix, and have lists of their own.
+    /// Members have handed us the events that are `taken`.
     pub async fn undelivered(
         &self,
         room: &RoomHandle,
         followers: Vec<ServerName>,
-    ) -> Result<Vec<EventId>, JobError> {
-        let list = move |room: &mut LiveRoom| {
-            let (names, state) = (room.known_residents()?.names.clone(), newest_state(room)?);
-            let (names, former): (BTreeSet<_>, _) = names.into_iter().partition(|it| {
-                room.has_joined_member(state, it) || !room.present().has_had_user(it)
-            });
-            let gone = room.known_residents()?.gone.clone();
-            let removals =
-                former.iter().chain(&gone).map(|it| (it.clone(), ends_of_joins(room, it)));
-            let removals = Removals::from_iter(removals);
-            Ok(match room.known_residents()?.is_known() {
-                true => (names, Holders::Residents, removals),
-                false => (other_joined_servers(room, state, &followers), Holders::Unmet, removals),
-            })
-        };
-        let (names, holders, removals) = room.run_admitted(Priority::Live, list).await?;
-        if let Some(unshown) = self.unshown_by(room, names, holders).await? {
-            return Ok(unshown);
-        }
-        let former = removals.keys().cloned().collect();
-        Ok(self.unshown_by(room, former, Holders::Former(removals)).await?.unwrap_or_default())
-    }
-
-    /// The same for the events that a witness without a user has `taken` from members. Residents need show it nothing, so a
-    /// replica counts that has a user, and thus guards those events itself.
-    pub async fn undelivered_of_members(
-        &self,
-        room: &RoomHandle,
         taken: HashSet<EventId>,
     ) -> Result<Vec<EventId>, JobError> {
-        let list = |room: &mut LiveRoom| {
-            let (context, state) = (room.context.clone(), newest_state(room)?);
-            let mut names = room.known_residents()?.names.clone();
-            names
-                .retain(|it| room.has_joined_member(state, it) || !room.present().has_had_user(it));
-            if names.is_empty() || room.has_joined_member(state, &context.settings.name) {
-                return Ok(BTreeSet::new());
+        let list = move |room: &mut LiveRoom| Receivers::of(room, &followers);
+        let Receivers { residents, unmet, removals, of_mirror } =
+            room.run_admitted(Priority::Live, list).await?;
+        let unshown_by = async |names, kind| self.unshown_by(room, names, kind).await;
+        let mut owed = unshown_by(of_mirror, Holders::OfMirror(taken)).await?.events();
+        owed.extend(match unshown_by(residents.clone(), Holders::Residents).await? {
+            // One that we have not met may be the only one that still holds the room.
+            Unshown::NoneIfSilentOnesHold if !unmet.is_empty() => {
+                unshown_by(&residents | &unmet, Holders::Residents).await?.events()
             }
-            let replicas = context.settings.replica_names().into_iter();
-            Ok(replicas.filter(|it| room.has_joined_member(state, it)).chain(names).collect())
-        };
-        let names = room.run_admitted(Priority::Live, list).await?;
-        Ok(self.unshown_by(room, names, Holders::OfTaken(taken)).await?.unwrap_or_default())
+            Unshown::NoHolder => {
+                let former = removals.keys().cloned().collect();
+                let to_former = unshown_by(former, Holders::Former(removals)).await?.events();
+                [unshown_by(unmet, Holders::Unmet).await?.events(), to_former].concat()
+            }
+            unshown => unshown.events(),
+        });
+        Ok(owed)
     }
 
-    /// What these servers are owed and have not shown to have, or `None` if none of them holds the room.
+    /// What these servers are owed and have not shown to have.
     async fn unshown_by(
         &self,
         room: &RoomHandle,
         names: BTreeSet<ServerName>,
-        mut kind: Holders,
-    ) -> Result<Option<Vec<EventId>>, JobError> {
+        kind: Holders,
+    ) -> Result<Unshown, JobError> {
         if names.is_empty() {
-            return Ok(None);
+            return Ok(Unshown::NoHolder);
         }
-        let sync = self.room(room);
-        let heads_of = |name| sync.shown_heads.lock().get(name).cloned();
-        let mut shown = Vec::from_iter(names.iter().filter_map(heads_of).flatten());
-        let mut unshown = own_events_beyond(room, &names, &shown, &kind).await?;
+        let (sync, replicas) = (self.room(room), self.rooms.context().settings.replica_names());
+        let heads = Arc::new(sync.shown_heads.lock().clone());
+        let owed_after = |answers| owed_after(room, answers, heads.clone(), kind.clone());
+        // Any of them may have deleted the room since, so what they are believed to have is asked for too.
+        let believed = Answers { holding: names.clone(), ..Answers::default() };
+        let mut unshown = owed_after(believed).await?;
         if unshown.is_empty() {
-            return Ok(Some(unshown));
+            unshown = owed_after(Answers { lacking: names.clone(), ..Answers::default() }).await?;
+        }
+        if unshown.is_empty() {
+            return Ok(Unshown::Events(unshown));
         }
         sync.tell_partners();
         let asked = &Vec::from_iter(unshown.iter().take(ASKED_AT_ONCE).copied());
-        let mut answers = FuturesUnordered::new();
+        let mut requests = FuturesUnordered::new();
         for name in &names {
             let remote = Remote { syncing: self, room, name };
-            answers
+            requests
                 .push(async move { (name, remote.packed(asked, TIMERS.sync.sync_request).await) });
         }
-        let mut holders = names.len();
-        while let Some((name, answer)) = answers.next().await {
-            match answer {
-                Ok(events) => shown.extend(events.iter().map(Pdu::id)),
-                Err(error) if has_deleted_room(&error) => {
-                    holders -= 1;
-                    if let Holders::Former(removals) = &mut kind {
-                        removals.remove(name);
-                    }
+        let (mut answers, mut silent) = (Answers::default(), BTreeSet::new());
+        while let Some((name, answer)) = requests.next().await {
+            let group = match answer {
+                Ok(events) => {
+                    answers.given.extend(events.iter().map(Pdu::id));
+                    &mut answers.holding
                 }
-                Err(_) => {}
-            }
-            unshown = own_events_beyond(room, &names, &shown, &kind).await?;
-            if unshown.is_empty() {
-                break;
+                // A replica has made the same check before its own deletion.
+                Err(error) if lacks_room(&error) && !replicas.contains(name) => {
+                    &mut answers.lacking
+                }
+                Err(error) if lacks_room(&error) || is_forbidden(&error) => &mut answers.holding,
+                Err(_) => &mut silent,
+            };
+            group.insert(name.clone());
+            let is_decided = answers.holding.contains(name) && !matches!(kind, Holders::Unmet);
+            if is_decided && owed_after(answers.clone()).await?.is_empty() {
+                return Ok(Unshown::Events(Vec::new()));
             }
         }
-        Ok((holders > 0).then_some(unshown))
+        if answers.lacking == names {
+            return Ok(Unshown::NoHolder);
+        } else if matches!(kind, Holders::Unmet) {
+            answers.holding.append(&mut silent);
+        }
+        // A silent resident may have deleted the room, so its earlier word counts only if all of them have given it.
+        silent.retain(|it| !replicas.contains(it));
+        if silent.is_empty() {
+            return Ok(Unshown::Events(owed_after(answers).await?));
+        }
+        for name in &silent {
+            let mut answers = answers.clone();
+            answers.holding.insert(name.clone());
+            let unshown = owed_after(answers).await?;
+            if !unshown.is_empty() {
+                return Ok(Unshown::Events(unshown));
+            }
+        }
+        Ok(Unshown::NoneIfSilentOnesHold)
     }
 }
 
-fn other_joined_servers(
-    room: &mut LiveRoom,
-    state: StateId,
-    followers: &[ServerName],
-) -> BTreeSet<ServerName> {
-    let context = room.context.clone();
-    let (own, replicas) = (&context.settings.name, context.settings.replica_names());
-    let joined = room.joined_servers(state);
-    joined
-        .iter()
-        .filter(|it| *it != own && !replicas.contains(it) && !followers.contains(it))
-        .take(MAX_LISTED)
-        .cloned()
-        .collect()
+/// The servers of each kind of [`Holders`].
+struct Receivers {
+    residents: BTreeSet<ServerName>,
+    unmet: BTreeSet<ServerName>,
+    removals: Removals,
+    of_mirror: BTreeSet<ServerName>,
+}
+
+impl Receivers {
+    fn of(room: &mut LiveRoom, followers: &[ServerName]) -> Result<Self, JobError> {
+        let (context, state) = (room.context.clone(), newest_state(room)?);
+        let (own, replicas) = (&context.settings.name, context.settings.replica_names());
+        let known = room.known_residents()?.clone();
+        let (residents, former): (BTreeSet<_>, _) = known
+            .names
+            .into_iter()
+            .partition(|it| room.has_joined_member(state, it) || !room.present().has_had_user(it));
+        let removals = former.iter().chain(&known.gone);
+        let removals = removals.map(|it| (it.clone(), ends_of_joins(room, it))).collect();
+        let is_unmet = |it: &&ServerName| {
+            *it != own
+                && !replicas.contains(it)
+                && !followers.contains(it)
+                && !residents.contains(*it)
+        };
+        let joined = room.joined_servers(state);
+        let unmet = BTreeSet::from_iter(joined.iter().filter(is_unmet).take(MAX_LISTED).cloned());
+        let mut of_mirror = BTreeSet::new();
+        let others = if residents.is_empty() { &unmet } else { &residents };
+        if !joined.contains(own) && !others.is_empty() {
+            of_mirror.extend(replicas.iter().filter(|it| joined.contains(*it)).cloned());
+            of_mirror.extend(others.iter().cloned());
+        }
+        Ok(Self { residents, unmet, removals, of_mirror })
+    }
 }
 
 fn ends_of_joins(room: &mut LiveRoom, server: &str) -> Vec<EventId> {
@@ -157,57 +213,61 @@ fn ends_of_joins(room: &mut LiveRoom, server: &str) -> Vec<EventId> {
     events.into_iter().map(|it| room.id_at(it)).collect()
 }
 
-fn has_deleted_room(error: &ClientError) -> bool {
+fn lacks_room(error: &ClientError) -> bool {
     matches!(error, ClientError::Refused(it) if it.errcode == "M_NOT_FOUND" && !it.has(MAY_HAVE_LOST))
 }
 
-/// Those events, the newest first, to which neither the `shown` ones lead nor any that the `residents` have made.
+fn is_forbidden(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(it) if it.errcode == "M_FORBIDDEN")
+}
+
+/// The events in our care, the newest first, to which nothing leads that a holder has given, made or had among its `heads`.
 /// For former residents, only those that lead to one of their removals.
-async fn own_events_beyond(
+async fn owed_after(
     room: &RoomHandle,
-    residents: &BTreeSet<ServerName>,
-    shown: &[EventId],
-    kind: &Holders,
+    Answers { given: mut shown, holding, lacking }: Answers,
+    heads: Arc<BTreeMap<ServerName, Vec<EventId>>>,
+    mut kind: Holders,
 ) -> Result<Vec<EventId>, JobError> {
-    let ends = match kind {
-        Holders::Former(removals) => Some(Vec::from_iter(removals.values().flatten().copied())),
-        Holders::Residents | Holders::Unmet | Holders::OfTaken(_) => None,
-    };
-    let taken = if let Holders::OfTaken(taken) = kind { Some(taken.clone()) } else { None };
-    let is_unmet = matches!(kind, Holders::Unmet);
-    let residents = HashSet::<_>::from_iter(residents.iter().map(ServerName::to_string));
-    let mut shown = shown.to_vec();
+    shown.extend(holding.iter().filter_map(|it| heads.get(it)).flatten());
     let list = move |room: &mut LiveRoom| {
         let state = newest_state(room)?;
         let joined =
             HashSet::<_>::from_iter(room.joined_servers(state).iter().map(ServerName::to_string));
+        let context = room.context.clone();
+        let (own, replicas) = (&context.settings.name, context.settings.replica_names());
+        let has_taken_part = room.present().has_had_user(own);
         let room = &*room;
-        let made_by = |known: &[EventId], is_wanted: &dyn Fn(&str) -> bool| {
+        let made_by = |known: &[EventId], is_wanted: &dyn Fn(&str, EventId) -> bool| {
             let mut events = beyond(room, room.end(), known);
             events.retain(|&it| room.verdict_at(it).is_ok() && !room.is_outlier_at(it));
-            events.retain(|&it| server_of(room.sender_at(it)).is_some_and(is_wanted));
+            events.retain(|&it| {
+                server_of(room.sender_at(it)).is_some_and(|from| is_wanted(from, room.id_at(it)))
+            });
             Vec::from_iter(events.into_iter().map(|it| room.id_at(it)))
         };
-        shown.extend(made_by(&shown, &|origin| residents.contains(origin)));
-        if let Some(taken) = taken {
-            return Ok(made_by(&shown, &|_| true)
-                .into_iter()
-                .filter(|it| taken.contains(it))
-                .collect());
-        }
-        // A member, or a server that has left, may have deleted the room because we have its events.
-        // A replica guards its own, and residents need show nothing to one that has no user.
-        let (own, replicas) = (&room.context.settings.name, room.context.settings.replica_names());
-        let guards_members = ends.is_none() && joined.contains(own.as_str());
-        let is_in_our_care = |it: &str| {
-            let is_replica = replicas.iter().any(|name| name.as_str() == it);
-            !is_unmet && (guards_members && !is_replica || !joined.contains(it))
+        shown.extend(made_by(&shown, &|origin, _| holding.contains(origin)));
+        // Another server may have deleted the room, or lost it, and count on us. Residents need show nothing
+        // to a server that has no user.
+        let is_in_our_care = |origin: &str, id| match &kind {
+            Holders::OfMirror(taken) => {
+                taken.contains(&id) || replicas.iter().any(|it| *it == *origin)
+            }
+            _ if *own == *origin => true,
+            Holders::Unmet => has_taken_part && lacking.contains(origin),
+            Holders::Residents if joined.contains(own.as_str()) => true,
+            Holders::Residents | Holders::Former(_) => !joined.contains(origin),
         };
-        let mut owed =
-            made_by(&shown, &|it| room.context.settings.name == *it || is_in_our_care(it));
-        let later = ends.iter().flat_map(|ends| beyond(room, room.end(), ends));
-        let later = HashSet::<_>::from_iter(later.map(|it| room.id_at(it)));
-        owed.retain(|it| !later.contains(it));
+        let mut owed = made_by(&shown, &is_in_our_care);
+        if let Holders::Former(removals) = &mut kind {
+            if lacking.len() < removals.len() {
+                removals.retain(|name, _| !lacking.contains(name));
+            }
+            let later =
+                beyond(room, room.end(), &Vec::from_iter(removals.values().flatten().copied()));
+            let later = HashSet::<_>::from_iter(later.into_iter().map(|it| room.id_at(it)));
+            owed.retain(|it| !later.contains(it));
+        }
         Ok(owed)
     };
     room.run_admitted(Priority::Live, list).await

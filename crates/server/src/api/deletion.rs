@@ -92,11 +92,10 @@ async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), Mat
         let followers = room.run_admitted(Priority::Live, follower_names).await?;
         let matrix = server.matrix.clone();
         let taken = room.run_admitted(Priority::Live, move |room| matrix.taken(room)).await?;
-        let to_residents = server.sync.undelivered(room, followers).await?;
-        let of_members =
-            server.sync.undelivered_of_members(room, taken.into_iter().collect()).await?;
+        let to_residents =
+            server.sync.undelivered(room, followers, taken.into_iter().collect()).await?;
         let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
-        owed.extend(to_residents.into_iter().chain(of_members));
+        owed.extend(to_residents);
         if owed.is_empty() {
             return Ok(());
         } else if began.elapsed() >= timers.deletion_patience {

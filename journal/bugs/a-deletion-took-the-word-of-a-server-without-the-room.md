@@ -1,0 +1,23 @@
+# `delete-room` took the word of a server that no longer held the room
+
+**How it showed.** While the third resident was down, two others deleted the room in turn, unforced, and an acknowledged message was on no server. The first had not left.
+The same came of a moved witness and its member, and of two replicas whose third had lost its disk. A joined resident that the server had not met was owed nothing.
+
+**Found by.** A model that tested the operator's tools.
+
+**Cause.** No news was taken for good news. Whatever a known resident had made, or had once shown, counted as delivered, and then nobody was asked. A replica's events were its own affair,
+even while it was gone. And the joined servers were looked at only if no resident had ever been known.
+
+**Fix.** One rule in `sync/undelivered.rs`: everybody is asked, and what a server has made or shown counts only if it answers now and holds the room.
+A silent resident's word counts only if every silent one has given it, so a server whose peers are all down can still delete what all of them had.
+The other joined servers are asked whenever no known resident is heard to have everything.
+
+**Test.** The scenarios `deletions-without-a-leave-destroy-no-undelivered-event`, `deletion-takes-no-word-of-a-server-that-has-gone`, `deletions-after-a-move-destroy-no-event-of-a-member`,
+`deletions-destroy-no-undelivered-event-of-a-lost-replica` and `deletion-counts-a-resident-that-it-has-not-met`.
+
+**Cost.** A deletion always makes a round of requests. A replica without a user refuses it while the replica with the user is down.
+
+**What failed.** The first version asked a replica's joined peers only where residents were known. Residents do not introduce themselves to a replica without a user, so that was never.
+The second took a silent resident's word beside a joined server that it had not met yet.
+
+**Not tried.** By reading, a replica without a user does not guard the events of one that has been taken off its list.
