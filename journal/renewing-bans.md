@@ -22,7 +22,7 @@ We had written that no design keeps those bans against a hostile server. That wa
 - No progress is stored. Each entry is compared with the present: one that the moderator no longer holds needs nothing, unless the resolution has dropped it.
 - To tell a dropped ban from a lifted one, the user's memberships are followed back through their `auth_events`. An unban cites a ban, and a join that has won by a reset does not.
   So a retry a week later bans nobody who was let back in. Transaction IDs for the renewals would have done that too, at the price of a plan on the replicas for each ban.
-- The row is not copied to replicas. A request whose disk is lost was not answered as finished, and its retry finds the removal and starts from the state before that.
+- The row was not copied to replicas at first, since the retry of a request starts from the state before its removal. [Clients do not retry](bugs/a-stop-and-a-lost-disk-ended-a-renewal.md), so now it is.
 
 A member cannot list bans, since the state's trie is ordered by hash. Reading the whole state for each removal was ruled out by its size. It asks `threshold` witnesses, takes the
 union of their lists, and checks each entry against its proof.

@@ -46,7 +46,7 @@ is now deeper than that server's waiting events. It is not sent while any demoti
 
 **Test.** The scenario `message-behind-a-purged-gap-arrives-or-is-refused`.
 
-**Cost.** The first event behind such a gap arrives after three tries, which take about ten seconds. An event that was acknowledged before a demotion came to light waits until the gap is crossed.
+**Cost.** The first event behind such a gap arrives after it was dropped once, some seconds late. An event that was acknowledged before a demotion came to light waits until the gap is crossed.
 
 ## A member's message
 

@@ -17,6 +17,16 @@
 We now send the levels again at once. That had been put aside because the new event could win against a concurrent demotion. It cannot if it is applied first, so it is sent only by a user whom nobody outranks, and with the original's timestamp.
 The scenario is `power-levels-that-synapse-redacts-are-sent-again`. It costs an event that nobody has asked for.
 
-**Still open.** An invite that comes before the new levels, or in a room whose highest user is not ours, still splits the room: `power-levels-that-synapse-redacts-split-no-room`.
+A model that tested the connectors found two holes in that:
+
+- Only a commit that a follower had delivered was looked at, so a redaction that came from another resident was missed. Now every commit of a room with followers is, and a failure is tried again: `power-levels-that-were-redacted-during-a-restart-are-sent-again`.
+- Redaction also strips `notifications`, in every room version, and the rules read that when the levels change. It now counts like the level for invites, if it is above what such a change takes:
+  `synapse-s-edit-of-redacted-notification-levels-splits-no-room` and `our-edit-of-redacted-notification-levels-splits-no-room`.
+
+**Still open.** An invite that comes before the new levels still splits the room: `invite-under-redacted-power-levels-during-an-outage-splits-no-room`, and by a race `invite-right-after-redacted-power-levels-splits-no-room`.
+So does one in a room whose highest user is not ours, or is a member's: `power-levels-that-synapse-redacts-split-no-room`.
+
+We built the new levels on the parents of the rejected invite, so that Synapse's merge would judge that by them. It failed, and was undone: Synapse kept the join. A merge judges a join by the invite that it cites, if the state has no entry for its user.
+A kick of that user would make both sides agree, but was not built, since any member could then have our highest user send kicks.
 Synapse judges that invite by whether the redaction had arrived, so two Synapses can differ too. No function of an event's ancestors agrees with both.
 Judging by the stripped levels once their redaction is an ancestor would thus only narrow the split. It was not built, since the step function, the seals and every certificate would need a new input, under a new rule set.

@@ -25,3 +25,14 @@ Otherwise the source of an assumed state could have our user make any ban.
 
 **Still open.** If none of our users may ban, or the merge would reset anything else: `message-of-a-plain-user-arrives-although-its-merge-would-lift-a-ban`.
 The event's parents are signed, Synapse merges whatever it puts in the timeline, and a new event would double the message. So either the entry or the delivery is lost.
+
+## If Synapse's users only read, or ours have left
+
+A model that tested the connectors found that nothing was cited in either case. We went by the depth of the follower's own events, and a dummy event needed a joined user.
+
+**Fix.** The follower is asked for its forward extremities, whose depth counts too. A user who has left of its own accord sends the dummy event on the dropped event's parents, where it is still joined.
+Synapse fetches those parents, and then takes the repeats. That also serves the leave itself, which nothing of that user's could cite.
+
+**Test.** The scenarios `events-whose-parents-a-silent-synapse-has-purged-arrive` and `last-user-s-events-whose-parents-synapse-has-purged-arrive`.
+
+**Cost.** One more request for each repeat of a dropped event. A user who has been removed or muted sends no dummy event. Synapse would hide its late messages anyway.

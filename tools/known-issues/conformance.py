@@ -291,9 +291,14 @@ def power_levels_that_synapse_redacts_are_sent_again():
     invite_under_redacted_levels(awaits_new_levels=True)
 
 
+def invite_under_redacted_power_levels_during_an_outage_splits_no_room():
+    """Like the next, but A is down meanwhile, and so gets the invite before it can send the levels again."""
+    invite_under_redacted_levels(is_down=not CONTROL)
+
+
 def invite_right_after_redacted_power_levels_splits_no_room():
     """In a private room of version 10, a moderator on Synapse redacts the power levels, and then invites a friend, which it may not.
-    In the control it redacts a message."""
+    That races with A's new levels. In the control it redacts a message."""
     invite_under_redacted_levels()
 
 
@@ -302,7 +307,24 @@ def power_levels_that_synapse_redacts_split_no_room():
     invite_under_redacted_levels(is_outranked=True)
 
 
-def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False):
+@must_hold
+def power_levels_that_were_redacted_during_a_restart_are_sent_again():
+    """A moderator on Synapse redacts the power levels while the admin's server is down, which then gets that from another resident.
+    In the control that server is up."""
+    with set_up():
+        a, b, s = homeserver("A").start(), homeserver("B").start(), synapse()
+        ada, bob, sam = person(a, "ada"), person(b, "bob"), person(s, "sam")
+        room = ada.create(room_version="10")
+        sam.join(room, a), bob.join(room, a)
+        sam.await_event(room, levels := ada.set_level(room, sam, 50))
+        ada.await_event(room, sam.say(room))
+        CONTROL or a.kill()
+        bob.await_event(room, sam.redact(room, levels))
+        CONTROL or a.start()
+    require(within(60, lambda: "invite" in sam.ok_in(room, "GET", "state/m.room.power_levels/")), "Synapse keeps the redacted power levels")
+
+
+def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False, is_down=False):
     with set_up():
         a, s = homeserver("A").start(), synapse()
         ada, sam, friend = person(a, "ada"), person(s, "sam"), person(s, "friend")
@@ -311,13 +333,17 @@ def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False):
         levels = ada.set_level(room, sam, 50)
         levels, message = ada.set_level(room, ada, 0) if is_outranked else levels, ada.say(room)
         sam.await_event(room, message)
-        ada.await_event(room, sam.redact(room, message) if CONTROL else (sam.redact(room, levels), sam.say(room))[1])
+        is_down and a.kill()
+        last = sam.redact(room, message) if CONTROL else (sam.redact(room, levels), sam.say(room))[1]
+        is_down or ada.await_event(room, last)
         if awaits_new_levels and not CONTROL:
             within(30, lambda: sam.ask_in(room, "GET", "state/m.room.power_levels/", format="event").json["event_id"] != levels)
         time.sleep(5 * is_outranked)
         sam.ask_in(room, "POST", "invite", {"user_id": friend.id})
         friend.ask("POST", f"join/{escape(room)}", {})
-        ada.await_event(room, sam.say(room))
+        last = sam.say(room)
+        is_down and a.start()
+        ada.await_event(room, last)
 
     def check():
         ours, theirs = ada.membership(room, friend), sam.membership(room, friend)
@@ -326,6 +352,7 @@ def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False):
 
 
 run([power_levels_that_synapse_redacts_are_sent_again, invite_right_after_redacted_power_levels_splits_no_room,
+     invite_under_redacted_power_levels_during_an_outage_splits_no_room, power_levels_that_were_redacted_during_a_restart_are_sent_again,
      invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
      redacted_acl_shuts_nobody_out, redacted_power_levels_split_no_room, acl_without_allow_can_be_mended,
      declined_invite_ends_for_the_client, alias_outlasts_its_server_s_users, returning_client_learns_of_a_ban,

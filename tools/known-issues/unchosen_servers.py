@@ -87,7 +87,9 @@ def message_behind_a_purged_gap_arrives_or_is_refused():
     scene = Scene()
     CONTROL or make_gap(scene.home, scene.room, [scene.server])
     if (reply := try_say(scene.server, scene.room)).status not in BUSY:
+        began = time.monotonic()
         await_event(scene.home, reply.json["event_id"], 20)
+        return f"it arrives after {time.monotonic() - began:.0f} s"
 
 
 @must_hold
@@ -110,6 +112,7 @@ def resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message():
         require(reply.json["event_id"] in [it["event_id"] for it in shown], "A has acknowledged a message that nobody sees")
 
 
+@must_hold
 def resident_that_is_removed_behind_a_gap_acknowledges_nothing_although_it_hears_another():
     """While A and the resident B are down, Synapse's administrator kicks A's only user, and Synapse purges that. Once A is refused and
     has heard B, a message must be refused or arrive. In the control nobody is kicked."""

@@ -21,11 +21,11 @@ use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, e
 use roomstate_protocol::Timers;
 use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Matrix;
 use super::outbox::{self, guess_place};
-use super::roster::{Follower, LOOK_BACK, Roster, Share, roster, store_follower};
+use super::roster::{Follower, LOOK_BACK, Roster, Share, followers_digest, roster, store_follower};
 
 /// How many followers one room may have.
 pub(super) const MAX_FOLLOWERS: usize = 4096;
@@ -258,6 +258,7 @@ pub(super) async fn all_allowed(matrix: &Matrix) -> Vec<ServerName> {
 
 /// Wakes the senders for our own events, and adds the servers whose events followers bring.
 pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
+    room.spawn(keep_renewing_levels(matrix.clone(), room.clone()));
     let mut commits = room.commits();
     while let Some(Commit { positions, source, .. }) = idle(commits.next()).await {
         match source {
@@ -275,10 +276,26 @@ pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
                 let (matrix, added) = (matrix.clone(), room.clone());
                 room.spawn(async move {
                     let _ = follow_with(&matrix, &added, add_followers).await;
-                    let _ = matrix.author.renew_redacted_levels(&added).await;
                 });
             }
             Some(_) => {}
+        }
+    }
+}
+
+/// Has redacted power levels sent again in a room with followers, whichever way their redaction has come.
+async fn keep_renewing_levels(matrix: Matrix, room: RoomHandle) {
+    let (mut commits, mut summary) = (room.commits(), room.watch());
+    // After a start, their senders may come later than the last commit.
+    let had_followers =
+        room.run_admitted(Priority::Bulk, followers_digest).await.is_ok_and(|it| it != 0);
+    while idle(commits.next()).await.is_some() {
+        while had_followers || matrix.outbox.has_senders(&room) {
+            let _ = idle(summary.wait_for(|it| it.standing.is_serving())).await;
+            while commits.try_next().is_some() {}
+            let renewal = matrix.author.renew_redacted_levels(&room).await;
+            let Some(pause) = renewal.err().and_then(|it| it.retry_after()) else { break };
+            sleep(pause).await;
         }
     }
 }

@@ -163,6 +163,7 @@ impl Server {
                 directory.clone(),
                 members.clone(),
                 author.clone(),
+                replicas.clone(),
                 records,
                 stop,
             ),

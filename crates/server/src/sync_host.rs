@@ -85,6 +85,23 @@ impl Host for SyncHost {
         .boxed()
     }
 
+    fn is_denied_by_follower(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        event: EventId,
+    ) -> BoxFuture<'static, bool> {
+        let (server, room, name) = (self.server(), room.clone(), name.clone());
+        async move {
+            let Ok(server) = server else { return false };
+            let answer = RemoteHistory { matrix: &server.matrix, room: &room, holder: &name }
+                .event(event)
+                .await;
+            matches!(answer, Err(ClientError::Refused(it)) if it.errcode == "M_FORBIDDEN")
+        }
+        .boxed()
+    }
+
     fn compare_followers(
         &self,
         room: &RoomHandle,
@@ -237,6 +254,7 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         copied::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,
         copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
         copied::PLANS => server.author().note_plan(),
+        copied::RENEWALS => server.renewals.restore(&row),
         copied::INVITES => server.matrix.restore_invite(&row),
         copied::OWED_DECLINES => server.matrix.restore_decline(&row),
         _ => {}

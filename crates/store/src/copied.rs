@@ -44,12 +44,14 @@ pub const OWN_KEYS: &str = "own keys";
 pub const OWN_USERS: &str = "own users";
 /// The events with a transaction ID that this server has yet to acknowledge, by transaction.
 pub const PLANS: &str = "plans";
+/// The unfinished renewals of moderators' bans, each under a random key.
+pub const RENEWALS: &str = "renewals";
 /// The hashes of the registration tokens that were in force when a loss was accepted.
 pub const RETIRED_TOKENS: &str = "retired tokens";
 /// Each time that a room came to be wanted: its ID and a random mark, as a key without a value.
 pub const ROOM_MARKS: &str = "room marks";
 /// All those tables.
-pub const TABLES: [&str; 18] = [
+pub const TABLES: [&str; 19] = [
     ACCOUNTS,
     ALIASES,
     APPOINTMENTS,
@@ -66,6 +68,7 @@ pub const TABLES: [&str; 18] = [
     OWN_KEYS,
     OWN_USERS,
     PLANS,
+    RENEWALS,
     RETIRED_TOKENS,
     ROOM_MARKS,
 ];

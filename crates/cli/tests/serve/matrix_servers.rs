@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
@@ -462,6 +463,31 @@ fn ban_while_joining(restarts: bool) {
 }
 
 #[test]
+fn a_deletion_counts_an_event_that_was_given_up() {
+    let (home, mut node) = (Homeserver::new(), Node::new().started());
+    let mut sketch = home.join_new_room(&node);
+    let join = sketch.take_unsent();
+    let room_id = join[0].room_id();
+    home.push(&node, &join);
+    wait_for(&node, &join[0]);
+    home.push(&node, &home.write_messages(&mut sketch, 1, 1));
+    let said = say(&node, room_id);
+    eventually(|| home.has(said));
+    // Giving up takes two hours.
+    node.kill();
+    let key = [home.player.server.name.as_bytes(), said.as_bytes()].concat();
+    let mut file = Database::open(&node.room_file()).unwrap();
+    file.put("owed", &key, br#"{"number":1,"is_given_up":true}"#).unwrap();
+    file.commit().unwrap();
+    drop(file);
+    node.start();
+
+    let path = format!("/_roomstate/v1/rooms/{room_id}");
+    let refused = patiently(|| node.try_request("DELETE", &path, &[], "").unwrap());
+    assert_eq!((refused.status, &refused.json["undelivered"]), (409, &json!(1)));
+}
+
+#[test]
 fn an_event_that_synapse_could_not_store_is_not_made() {
     let scene = Scene::new(2);
     let member = Node::new().with("--witness", &scene.residents[1].name).with("--threshold", "1");
@@ -733,6 +759,49 @@ fn a_refusal_of_a_gap_is_shown_until_the_server_answers() {
     eventually(|| !is_refused_by(node, &scene.room_id, name));
 }
 
+/// The same with a moderator's refusal, once the other resident's last word has grown old.
+fn silenced_by_a_refusal() -> (Scene, Homeserver) {
+    let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
+    eventually(|| {
+        std::thread::sleep(Duration::from_millis(500));
+        try_to_say(&scene) == 503
+    });
+    assert!(!is_caught_up(&scene));
+    (scene, home)
+}
+
+#[test]
+fn a_moderator_s_refusal_of_a_gap_counts_until_it_answers() {
+    let (mut scene, home) = silenced_by_a_refusal();
+    scene.residents[1].kill();
+    home.shared.lock().unwrap().refusal = Some(("M_UNKNOWN", 0));
+    scene.residents[1].start();
+    assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (503, false));
+    let heads = scene.sketch(1).room.heads();
+    let mut store = home.shared.lock().unwrap();
+    (store.refusal, store.extremities) = (None, Some(heads));
+    drop(store);
+    eventually(|| try_to_say(&scene) == 200);
+}
+
+#[test]
+fn a_moderator_s_refusal_of_a_gap_ends_when_its_own_leave_comes() {
+    let (scene, home) = silenced_by_a_refusal();
+    let (mut sketch, Player { user, .. }) = (scene.sketch(1), &home.player);
+    let parent = sketch.messages(&home.player, sketch.head(), 1);
+    sketch.set_membership(&home.player, parent, user, "leave");
+    home.push(&scene.residents[1], &sketch.take_unsent()[1..]);
+    eventually(|| try_to_say(&scene) == 200);
+}
+
+#[test]
+fn a_moderator_s_refusal_of_a_gap_can_be_dismissed() {
+    let (scene, home) = silenced_by_a_refusal();
+    accept_loss(&scene.residents[1]);
+    wait_for_two_refusals(&home);
+    assert_eq!(try_to_say(&scene), 200);
+}
+
 #[test]
 fn a_kick_behind_a_gap_outlasts_the_refusal_that_came_before_it() {
     let (scene, home) = refusal_behind_a_gap(50, "M_FORBIDDEN", false);
@@ -749,12 +818,9 @@ fn a_kick_behind_a_gap_outlasts_the_refusal_that_came_before_it() {
 #[test]
 fn a_refusal_of_a_gap_stops_nothing_whether_its_server_has_power_or_is_joining_or_gone() {
     let joining = "ORG.MATRIX.MSC3895_UNABLE_DUE_TO_PARTIAL_STATE";
-    for (level, errcode, leaves) in [
-        (0, "M_FORBIDDEN", false),
-        (50, "M_FORBIDDEN", false),
-        (50, joining, false),
-        (50, "M_FORBIDDEN", true),
-    ] {
+    for (level, errcode, leaves) in
+        [(0, "M_FORBIDDEN", false), (50, joining, false), (50, "M_FORBIDDEN", true)]
+    {
         let (scene, _home) = refusal_behind_a_gap(level, errcode, leaves);
         assert_eq!((try_to_say(&scene), is_caught_up(&scene)), (200, false), "{level} {errcode}");
         assert!(!crate::converging::is_stuck(&scene.residents[1]));

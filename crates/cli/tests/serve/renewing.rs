@@ -3,6 +3,7 @@
 use roomstate_event::EventId;
 use serde_json::{Value, json};
 
+use crate::catching_up::wipe;
 use crate::harness::{Node, Reply, eventually, room_path};
 use crate::members::event_id;
 use crate::scene::{Player, Scene};
@@ -170,6 +171,28 @@ fn thousands_of_bans_are_renewed_once_each_across_a_crash_and_without_a_retry() 
     assert_eq!(sketch.room.len(), before + users.len() + 2);
     let state = sketch.room.state_after(&sketch.room.heads()).unwrap();
     assert!(users.iter().all(|user| sketch.room.get(state, MEMBER, user).is_some()));
+}
+
+#[test]
+fn a_renewal_that_a_stop_interrupts_outlasts_a_lost_disk() {
+    let users = Vec::from_iter((0..3000).map(|it| format!("@{it}:x.invalid")));
+    let [node, _replica] = Node::replicas();
+    let room_id = node.create_room(json!({"creator": node.user("admin")}));
+    let mut room = Moderated::in_scene(Scene::around(node, &room_id), json!({}), &users);
+    let mut kick = room.removal("leave");
+    kick["sender"] = room.scene.admin(0).into();
+    let (scene, admin) = (&mut room.scene, Some(kick["sender"].as_str().unwrap().to_owned()));
+    let node = &scene.residents[0];
+    let has_begun = || banner(scene, 0, &users[64]) == admin;
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.try_request("POST", &scene.path("send"), &[], &kick.to_string()));
+        eventually(has_begun);
+        node.signal("TERM");
+    });
+    wipe(&mut scene.residents[0]);
+    scene.residents[0].start();
+
+    eventually(|| banner(scene, 0, &users[2999]) == admin);
 }
 
 #[test]

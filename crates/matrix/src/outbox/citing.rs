@@ -3,55 +3,110 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_node::renewal::renew_before_merge;
 use roomstate_node::rooms::demotions_among;
+use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
 use crate::roster::LOOK_BACK;
-use crate::{Matrix, hidden_demotions};
+use crate::{Matrix, RemoteHistory, fetch_missing, hidden_demotions};
+
+/// A full inbox drops events too. Only one that was made behind a gap is cited after fewer sendings.
+const SENDINGS_BEFORE_CITING: u32 = 3;
 
 /// The events that such dummy events have cited since the room was loaded.
 #[derive(Default)]
 struct Cited(HashSet<EventId>);
 
-/// Cites an event that a follower keeps dropping, if the follower's own events have gone on beyond it.
+/// Cites an event that a follower keeps dropping, if the follower has gone on beyond it.
 pub(super) async fn cite_dropped(
     matrix: &Matrix,
     room: &RoomHandle,
     name: ServerName,
     id: EventId,
+    sendings: u32,
 ) -> Result<(), JobError> {
-    let look = move |room: &mut LiveRoom| {
+    let is_early = sendings < SENDINGS_BEFORE_CITING;
+    if is_early && room.summary().waiting == 0 {
+        return Ok(());
+    }
+    let read = move |room: &mut LiveRoom| {
         if room.position(&id).is_none() || room.slot::<Cited>().0.0.contains(&id) {
             return Ok(None);
         }
-        let (event, depth) = (room.held(&id)?, depth_reached(room, &name)?);
+        let (event, mut users) = (room.held(&id)?, users_to_ask_for(room)?);
+        let has_left = users.is_empty() && room.context.settings.name == event.origin();
+        users.extend(has_left.then(|| event.sender().into()));
         // Else a follower that shows nothing would have us cite each dummy event in turn.
-        Ok(depth
-            .filter(|it| *it >= event.depth() && event.event_type() != "org.matrix.dummy_event"))
+        Ok((event.event_type() != "org.matrix.dummy_event").then_some((event, users, has_left)))
     };
-    let Some(depth) = room.run(Priority::Bulk, look).await? else { return Ok(()) };
+    let Some((event, users, has_left)) = room.run(Priority::Bulk, read).await? else {
+        return Ok(());
+    };
+    let history = RemoteHistory { matrix, room, holder: &name };
+    let tips = history.forward_extremities(&users).await.unwrap_or_default().0;
+    let unknown = {
+        let tips = tips.clone();
+        move |room: &mut LiveRoom| Ok(Vec::from_iter(tips.into_iter().filter(|it| !room.holds(it))))
+    };
+    let unknown = room.run(Priority::Bulk, unknown).await?;
+    if !unknown.is_empty() {
+        // They may have a gap, which the next try sees.
+        fetch_missing(matrix.clone(), room.clone(), name, unknown).await;
+        return Ok(());
+    }
+    let (resolved, depth) =
+        room.run(Priority::Bulk, move |room| depths_reached(room, &name, &tips)).await?;
+    if depth < Some(event.depth()) || is_early && resolved >= Some(event.depth()) {
+        return Ok(());
+    } else if has_left {
+        return fetch_parents_of(matrix, room, event, depth).await;
+    }
     renew_before_merge(&matrix.author, room, id).await?;
     let harmless = room.run(Priority::Bulk, move |room| harmless_among(room, vec![id])).await?;
-    cite(matrix, room, harmless, Some(depth)).await
+    cite(matrix, room, harmless, depth).await
 }
 
-/// How deep a follower has built. What waits behind a gap counts only if no demotion is in that gap, since
-/// the follower's merge would undo what the demoted user has done there.
-fn depth_reached(room: &mut LiveRoom, name: &ServerName) -> Result<Option<u64>, JobError> {
+/// Has the follower fetch an event's parents, once none of our users is left who could cite the event itself.
+async fn fetch_parents_of(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    event: Pdu,
+    depth: Option<u64>,
+) -> Result<(), JobError> {
+    let (id, line) = (event.id(), [event.prev_events(), &[event.id()]].concat());
+    let is_harmless = move |room: &mut LiveRoom| Ok(harmless_among(room, line.clone())? == line);
+    if room.run(Priority::Bulk, is_harmless).await? {
+        matrix.author.send_dummy_beside(room, event, depth).await?;
+        note_cited(room, vec![id]).await?;
+    }
+    Ok(())
+}
+
+/// How deep a follower has built, or its `tips` lie: in what has resolved here, and with what waits behind a gap. That
+/// counts only if no demotion is in the gap, since the follower's merge would undo what the demoted user has done there.
+fn depths_reached(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    tips: &[EventId],
+) -> Result<(Option<u64>, Option<u64>), JobError> {
     let is_theirs = |it: &_| server_of(room.sender_at(*it)) == Some(name);
     let newest = room.end().back(LOOK_BACK).until(room.end()).rev().find(is_theirs);
-    let resolved = newest.map(|it| room.event_at(it)).transpose()?.map(|it| it.depth());
+    let mut resolved = None;
+    for position in Vec::from_iter(tips.iter().filter_map(|id| room.position(id)).chain(newest)) {
+        resolved = resolved.max(Some(room.event_at(position)?.depth()));
+    }
     let mut deepest = resolved;
     for id in Vec::from_iter(room.waiting()) {
         let event = room.held(&id)?;
-        deepest = deepest.max((*name == *event.origin()).then(|| event.depth()));
+        deepest =
+            deepest.max((*name == *event.origin() || tips.contains(&id)).then(|| event.depth()));
         if !demotions_among(room, vec![event])?.is_empty() {
-            return Ok(resolved);
+            return Ok((resolved, resolved));
         }
     }
-    Ok(if hidden_demotions::may_remain(room, name)? { resolved } else { deepest })
+    Ok((resolved, if hidden_demotions::may_remain(room, name)? { resolved } else { deepest }))
 }
 
 /// Sends a dummy event that cites these, if there are any, and that is deeper than `depth`.
@@ -65,6 +120,10 @@ pub(crate) async fn cite(
         return Ok(());
     }
     matrix.author.merge(room, ids.clone(), depth).await?;
+    note_cited(room, ids).await
+}
+
+async fn note_cited(room: &RoomHandle, ids: Vec<EventId>) -> Result<(), JobError> {
     let note = move |room: &mut LiveRoom| {
         room.slot::<Cited>().0.0.extend(ids);
         Ok(())

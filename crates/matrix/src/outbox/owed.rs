@@ -98,13 +98,9 @@ impl Owed {
         self.entries.iter().filter(is_first_try).map(|it| it.id)
     }
 
-    /// The first of them that the follower has dropped every time, after enough tries for an inbox that was full.
+    /// The first of them that the follower has dropped every time, and how often that was.
     pub fn first_dropped(&self) -> Option<(EventId, u32)> {
-        let mut lacking = self.entries.iter().filter(|it| it.is_lacking);
-        lacking
-            .next()
-            .filter(|it| it.sendings >= SENDINGS_BESIDE_A_HOLE)
-            .map(|it| (it.id, it.sendings))
+        self.entries.iter().find(|it| it.is_lacking).map(|it| (it.id, it.sendings))
     }
 
     pub fn given_up(&self) -> impl ExactSizeIterator<Item = EventId> {

@@ -1,5 +1,5 @@
-//! Sending power levels again that another server's user has redacted. Before room version 11, Synapse lets
-//! anybody invite under the redacted ones, while we judge by the whole event.
+//! Sending power levels again that another server's user has redacted. Synapse judges by what is left of them,
+//! and we by the whole event.
 
 use roomstate_event::{Pdu, Template, json};
 use roomstate_room::Position;
@@ -7,14 +7,13 @@ use roomstate_room::Position;
 use super::signer::Signer;
 use super::{Author, draft_of, uncertified};
 use crate::policy_server::Need;
-use crate::rooms::{Levels, loses_invite_level};
+use crate::rooms::{Levels, loses_a_level};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
     /// Sends the power levels in force again if they are redacted, and nobody outranks one of our users.
     pub async fn renew_redacted_levels(&self, room: &RoomHandle) -> Result<(), JobError> {
-        if room.version().updated_redaction() || room.run(Priority::Live, renewal).await?.is_none()
-        {
+        if room.run(Priority::Live, renewal).await?.is_none() {
             return Ok(());
         }
         room.keys().certify_own_key().await.map_err(uncertified)?;
@@ -29,9 +28,12 @@ impl Author {
 /// power and the original's timestamp, this one comes first, and so undoes none of them.
 fn renewal(room: &mut LiveRoom) -> Result<Option<Pdu>, JobError> {
     room.require_serving()?;
+    if !room.has_obeyed_redaction() {
+        return Ok(None);
+    }
     let in_force = room.present().entry_in_force("m.room.power_levels", "")?;
     let is_redacted = |it: &Pdu| room.position(&it.id()).is_some_and(|it| room.is_redacted_at(it));
-    let Some(original) = in_force.filter(is_redacted).filter(loses_invite_level) else {
+    let Some(original) = in_force.filter(is_redacted).filter(loses_a_level) else {
         return Ok(None);
     };
     let (create, state) = (room.event_at(Position::FIRST)?, room.present().state()?);

@@ -5,8 +5,8 @@
 //! moderator *renews* its bans, its ACL and its join rules: it sends them again under its own name.
 //!
 //! The *removal* goes first, so that no number of bans can put it off. It may undo them at once, so the
-//! place where they still stand is stored before it. From that row the work goes on after a crash. Nothing
-//! counts the progress: an entry that has been renewed needs no renewal.
+//! place where they still stand is stored before it. From that row the work goes on after a crash, and
+//! from the replicas' copy after a lost disk. Nothing counts the progress: an entry that has been renewed needs no renewal.
 
 mod before_merge;
 mod choice;
@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, RoomId, json};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_store::copied::{self, RENEWALS};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -33,10 +34,8 @@ use crate::author::retries::{Digest, Turns, digest};
 use crate::author::{NotSent, draft_of};
 use crate::directory::Directory;
 use crate::member::Members;
-use crate::{Author, Draft, JobError, Records, Stop};
+use crate::{Author, Draft, JobError, Records, Replicas, Stop};
 
-/// The unfinished renewals, each under a random key.
-const TABLE: &str = "renewals";
 /// So many entries are read and sent at once. Other jobs get their turn in between.
 const BATCH: usize = 64;
 
@@ -46,6 +45,7 @@ pub struct Renewals {
     directory: Directory,
     members: Members,
     author: Author,
+    replicas: Replicas,
     records: Records,
     stop: Stop,
     /// One renewal works on a room at a time, so that a retry finds the first request's events.
@@ -91,6 +91,7 @@ impl Renewals {
         directory: Directory,
         members: Members,
         author: Author,
+        replicas: Replicas,
         records: Records,
         stop: Stop,
     ) -> Self {
@@ -98,6 +99,7 @@ impl Renewals {
             directory,
             members,
             author,
+            replicas,
             records,
             stop,
             turns: Arc::default(),
@@ -109,10 +111,17 @@ impl Renewals {
     pub async fn resume(self) {
         let rows = self.records.run(|records| {
             let mut rows = Vec::<Row>::new();
-            records.each(TABLE, |_, json| rows.extend(serde_json::from_slice(json).ok()))?;
+            records.each(RENEWALS, |_, json| rows.extend(serde_json::from_slice(json).ok()))?;
             Ok(rows)
         });
         for row in rows.await.into_iter().flatten() {
+            self.start(row, Arc::default());
+        }
+    }
+
+    /// Goes on with a renewal that a replica has handed back.
+    pub fn restore(&self, row: &copied::Row) {
+        if let Ok(row) = serde_json::from_slice(&row.value) {
             self.start(row, Arc::default());
         }
     }
@@ -148,7 +157,9 @@ impl Renewals {
     }
 
     async fn store(&self, row: Row) -> Result<(), JobError> {
-        self.records.run(move |it| it.put(TABLE, &row.id, &serde_json::to_vec(&row)?)).await
+        self.records
+            .run(move |it| copied::put(it, RENEWALS, &row.id, &serde_json::to_vec(&row)?))
+            .await
     }
 
     /// Sees to a row, and deletes it. The receiver hears of that.
@@ -161,7 +172,10 @@ impl Renewals {
                 renewals.renew_patiently(&mut row, &tally).await;
                 has_work = request.is_some_and(|it| !renewals.unconfirmed.end(it));
             }
-            let _ = renewals.records.run(move |records| records.delete(TABLE, &row.id)).await;
+            let _ = renewals
+                .records
+                .run(move |records| copied::delete(records, RENEWALS, &row.id))
+                .await;
             let _ = done.send(());
         });
         until_done
@@ -251,6 +265,9 @@ impl Renewal {
         let until_done = self.renewals.start(row, Arc::clone(&tally));
         let is_done =
             matches!(timeout(Timers::DEFAULT.feed.member_patience, until_done).await, Ok(Ok(())));
+        if !is_done {
+            self.renewals.replicas.save_records(None).await?;
+        }
         let renewed = Renewed { unfinished: !is_done, ..*tally.lock() };
         Ok(Some(renewed).filter(|it| *it != Renewed::default()))
     }

@@ -31,6 +31,8 @@ pub(super) struct Lead {
     pub ids: Vec<EventId>,
     /// If it has refused all our users: the newest of their joins then.
     pub refused_join: Option<EventId>,
+    /// Whether it had that join then.
+    pub has_refused_join: bool,
     pub since: Time,
     pub last_shown_at: Time,
     /// Whether the operator has accepted the loss of those events.

@@ -90,7 +90,7 @@ pub use self::own_place::{
     other_servers, remaining_with_power_over, remaining_without_us, require_not_left_behind,
 };
 pub use self::preload::{preload, preload_residents};
-pub(crate) use self::present::{ACL, Unwanted, cite_renewed, loses_invite_level, require_harmless};
+pub(crate) use self::present::{ACL, Unwanted, cite_renewed, loses_a_level, require_harmless};
 pub use self::present::{
     Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry, acl_allows,
 };

@@ -17,6 +17,7 @@ use super::hearings::Lead;
 use super::levels::Levels;
 use super::live::door::{is_in_room, is_removed_behind_gap};
 use super::live::untaken::MAX_NAMED;
+use super::membership::membership_of;
 use super::stuck::{is_asking, is_stuck, is_unresolved};
 use crate::{Draft, JobError};
 
@@ -53,6 +54,8 @@ pub enum Sign {
     Refusal {
         /// The newest of their joins when it was asked.
         last_join: EventId,
+        /// Whether it has that join, and denies it to us. So it neither lags nor is still joining.
+        has_join: bool,
     },
 }
 
@@ -150,6 +153,7 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     let new = Lead {
         ids: Vec::new(),
         refused_join: None,
+        has_refused_join: false,
         since: time,
         last_shown_at: time,
         is_dismissed: false,
@@ -174,7 +178,8 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
             lead.ids.extend(unresolved(ids));
             lead.is_restored = true;
         }
-        Sign::Refusal { last_join } => {
+        Sign::Refusal { last_join, has_join } => {
+            lead.has_refused_join = has_join;
             lead.is_dismissed &= lead.refused_join == Some(last_join);
             (lead.ids, lead.refused_join) = (Vec::new(), Some(last_join));
         }
@@ -246,7 +251,7 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
         }),
         Doubt::Refused => server_with(room, is_refusing)?.map(|server| {
             format!(
-                "{server} says that this server is not in that room, and no other server is heard: \
+                "{server} says that this server is not in that room: \
                  join again with `via`, or run `roomstate accept-loss`"
             )
         }),
@@ -298,11 +303,12 @@ fn is_ahead(lead: &Lead, now: Time) -> bool {
 }
 
 fn is_refusing(room: &mut LiveRoom, server: &ServerName, lead: &Lead) -> Result<bool, JobError> {
-    if lead.is_dismissed
-        || lead.refused_join.is_none()
-        || lead.refused_join != last_own_join(room)?
-        || !is_chosen(room, server) && !could_shut_us_out(room, server)?
+    if lead.is_dismissed || lead.refused_join.is_none() || lead.refused_join != last_own_join(room)?
     {
+        return Ok(false);
+    }
+    let users = staying_users(room, server)?;
+    if users.is_empty() || !is_chosen(room, server) && !could_shut_us_out(room, &users)? {
         return Ok(false);
     }
     let (hearings, time) = (&room.context.hearings, now().time);
@@ -313,18 +319,36 @@ fn is_refusing(room: &mut LiveRoom, server: &ServerName, lead: &Lead) -> Result<
             && !refusing.contains(server)
             && !room.context.is_replica(server)
     };
-    Ok(!heard.iter().any(takes_our_events))
+    Ok(lead.has_refused_join || !heard.iter().any(takes_our_events))
 }
 
-/// Whether one of a server's joined users may set the ACL, or remove all of ours.
-fn could_shut_us_out(room: &mut LiveRoom, server: &ServerName) -> Result<bool, JobError> {
-    let (state, create) = (room.present().state()?, room.event_at(Position::FIRST)?);
-    let (levels, context) = (room.present().settings("m.room.power_levels")?, room.context.clone());
+/// A server's joined users, but for those whose own leave waits. A server that has left refuses everybody.
+fn staying_users(room: &mut LiveRoom, server: &ServerName) -> Result<Vec<String>, JobError> {
+    let mut users = joined_users(room, server)?;
+    let waiting = room.waiting().filter(|id| room.is_waiting_from(id, server));
+    for id in Vec::from_iter(waiting.take(MAX_READ)) {
+        let event = room.held(&id)?;
+        if membership_of(&event).as_deref() == Some("leave")
+            && event.state_key() == Some(event.sender())
+        {
+            users.retain(|it| it != event.sender());
+        }
+    }
+    Ok(users)
+}
+
+fn joined_users(room: &mut LiveRoom, server: &ServerName) -> Result<Vec<String>, JobError> {
+    let state = room.present().state()?;
+    let joins = room.joins_of(state, server);
+    Ok(joins.iter().filter_map(|id| Some(room.key_at(room.position(id)?)?.1.into())).collect())
+}
+
+/// Whether one of some users may set the ACL, or remove all of ours.
+fn could_shut_us_out(room: &mut LiveRoom, theirs: &[String]) -> Result<bool, JobError> {
+    let (create, context) = (room.event_at(Position::FIRST)?, room.context.clone());
+    let levels = room.present().settings("m.room.power_levels")?;
     let levels = Levels { levels: levels.last(), create: &create };
-    let joins = [server, &context.settings.name].map(|name| room.joins_of(state, name));
-    let [theirs, ours] = joins.map(|ids| {
-        Vec::from_iter(ids.iter().filter_map(|id| Some(room.key_at(room.position(id)?)?.1)))
-    });
+    let ours = joined_users(room, &context.settings.name)?;
     Ok(theirs.iter().any(|user| {
         levels.lets_set(user, SERVER_ACL)
             || ours.iter().all(|it| levels.lets_kick(user, it) || levels.lets_ban(user, it))
@@ -423,6 +447,7 @@ mod tests {
             let lead = Lead {
                 ids,
                 refused_join: None,
+                has_refused_join: false,
                 since: at(0),
                 last_shown_at,
                 is_dismissed,

@@ -178,9 +178,13 @@ async fn ask_follower(
         Err(ClientError::Refused(error)) if error.status == 403 => Reply::Refused,
         Err(_) => Reply::Silence,
     };
+    let has_join = reply == Reply::Refused
+        && syncing.host().is_denied_by_follower(&sync.room, &name, last_join).await;
     syncing.context().hearings.note(sync.room.room_id(), &name, reply, asked_at);
     if reply == Reply::Refused {
-        let note = move |room: &mut LiveRoom| note_sign(room, &name, Sign::Refusal { last_join });
+        let note = move |room: &mut LiveRoom| {
+            note_sign(room, &name, Sign::Refusal { last_join, has_join })
+        };
         let _ = sync.room.run_admitted(Priority::Live, note).await;
     }
 }

@@ -129,6 +129,14 @@ pub trait Host: Send + Sync + 'static {
         users: Vec<String>,
     ) -> BoxFuture<'static, Result<(Vec<EventId>, bool), ClientError>>;
 
+    /// Whether one of those has an event, and withholds it because this server is not in the room.
+    fn is_denied_by_follower(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        event: EventId,
+    ) -> BoxFuture<'static, bool>;
+
     /// Swaps lists of those with a resident, if its digest differs from ours.
     fn compare_followers(
         &self,

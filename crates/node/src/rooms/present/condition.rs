@@ -2,7 +2,7 @@
 //! the event cites, on residents and members alike. A check any earlier would be of a state that has moved.
 
 use roomstate_event::{EventId, Pdu, json};
-use roomstate_room::Reach;
+use roomstate_room::{Power, Reach};
 
 use super::acl;
 use crate::rooms::levels::Levels;
@@ -134,20 +134,25 @@ pub(crate) fn require_harmless(event: &Pdu, redacted: Option<&Pdu>) -> Result<()
     let reason = match target.event_type() {
         "m.room.create" => "a create event cannot be redacted",
         ACL => "an ACL cannot be redacted, since it would then deny every server",
-        POWER_LEVELS
-            if event.auth_events().contains(&target.id()) && loses_invite_level(target) =>
-        {
-            "other servers would let anybody invite under redacted power levels: replace them first"
+        POWER_LEVELS if event.auth_events().contains(&target.id()) && loses_a_level(target) => {
+            "other servers would allow more under redacted power levels: replace them first"
         }
         _ => return Ok(()),
     };
     Err(Unwanted::Forbidden(reason.into()))
 }
 
-/// Whether the rules would read another level for invites in the redacted copy of some power levels.
-pub(crate) fn loses_invite_level(levels: &Pdu) -> bool {
-    !levels.version().updated_redaction()
-        && json::get(levels.content(), "invite").is_some_and(|level| level != "0")
+/// Whether the rules would allow more under the redacted copy of some power levels. That lacks the level for invites before
+/// room version 11, and always those for notifications, which nobody with less power may change.
+pub(crate) fn loses_a_level(levels: &Pdu) -> bool {
+    let (content, version) = (levels.content(), levels.version());
+    let object = |name| json::get(content, name).filter(|it| it.starts_with('{'));
+    let to_edit = object("events").and_then(|it| json::get(it, POWER_LEVELS));
+    let to_edit =
+        Power::read(to_edit.or(json::get(content, "state_default")).unwrap_or("50"), version);
+    let mut notifications = object("notifications").into_iter().flat_map(json::members);
+    !version.updated_redaction() && json::get(content, "invite").is_some_and(|level| level != "0")
+        || notifications.any(|it| Power::read(it.1, version) > to_edit)
 }
 
 fn entry<'a>(entries: &'a [Pdu], event_type: &str, key: &str) -> Option<&'a Pdu> {
@@ -246,6 +251,8 @@ mod tests {
             (POWER_LEVELS, r#"{"invite":50}"#, true, false),
             (POWER_LEVELS, r#"{"invite":50}"#, false, true),
             (POWER_LEVELS, r#"{"invite":0}"#, true, true),
+            (POWER_LEVELS, r#"{"notifications":{"room":51}}"#, true, false),
+            (POWER_LEVELS, r#"{"notifications":{"room":51},"state_default":51}"#, true, true),
         ] {
             let target = setting(event_type, content);
             let auth_events = Vec::from_iter(is_cited.then(|| target.id()));

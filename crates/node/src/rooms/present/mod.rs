@@ -39,9 +39,7 @@ use serde::de::DeserializeOwned;
 pub use self::access::Access;
 pub use self::acl::allows as acl_allows;
 pub use self::condition::Condition;
-pub(crate) use self::condition::{
-    ACL, Unwanted, cite_renewed, loses_invite_level, require_harmless,
-};
+pub(crate) use self::condition::{ACL, Unwanted, cite_renewed, loses_a_level, require_harmless};
 pub use self::draft::Draft;
 use self::graph::{LastReplay, RoomGraph};
 pub use self::losses::{StateReset, UndoneEntry};
