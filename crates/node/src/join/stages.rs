@@ -124,9 +124,7 @@ impl NewJoin {
                 let verified = saved.verified_join().ok();
                 let clocks = Some(parts.witnesses.clocks());
                 beginning = verified.as_ref().and_then(|it| membership::beginning(it, clocks));
-                if verified.is_some() {
-                    saved.goal = self.goal(joins, &saved.status);
-                }
+                saved.goal = self.goal(joins, &saved.status);
                 if let Some(verified) = verified.filter(|_| saved.goal.until() < Stage::Resident) {
                     let feeders = feeders::find(&parts.client, &verified).await;
                     if feeders.is_empty() {
