@@ -212,9 +212,9 @@ fn end_timeline(
     view: &mut View,
     mut handover: Handover,
 ) -> io::Result<()> {
-    // Clients have passed such a redaction without getting it.
-    let is_unjudged = |it: &(_, _)| it.1 == suspects::Reason::MayEvadeKick;
-    handover.is_limited |= suspects::all(member, database)?.iter().any(is_unjudged);
+    // Clients have passed such an event without getting it, and the room may show it.
+    let is_hidden = |it: &(_, _)| it.1 != suspects::Reason::Restricts;
+    handover.is_limited |= suspects::all(member, database)?.iter().any(is_hidden);
     let mut unseen = Vec::new();
     for id in handover.events {
         let row = Row::of(member, database, &id)?;
