@@ -71,6 +71,7 @@ def move_gives_no_stranger_an_invite():
         require(b"secret" not in page.body, f"a new account with Ada's name takes her invite ({join.status}), and reads the closed room")
 
 
+@must_hold
 def join_of_another_replica_ends_the_refusal():
     """The replica A is a member of a room, leaves and deletes it. B has nothing to delete. Later B's user joins, and must be able to talk.
     In the control A's user joins."""
@@ -88,6 +89,7 @@ def join_of_another_replica_ends_the_refusal():
     require_speaking(joiner, room)
 
 
+@must_hold
 def join_amid_an_upgrade_ends_the_refusal():
     """Two replicas of the earlier version have deleted a room. A is upgraded and joins it again, and then B is upgraded.
     A must be able to talk. In the control B is upgraded before that join."""
@@ -106,21 +108,93 @@ def join_amid_an_upgrade_ends_the_refusal():
     require_speaking(a, room)
 
 
+@set_up()
+def small_disk():
+    """A file system that only this scenario sees."""
+    new_mount_namespace = 0x20000
+    require(not ctypes.CDLL(None).unshare(new_mount_namespace), "no mounts of its own")
+    (disk := FOLDER / "disk").mkdir()
+    for words in ["--make-rprivate", "/"], ["-t", "tmpfs", "-o", "size=32m,nr_inodes=200", "disk", disk]:
+        require(execute("mount", *words).returncode == 0, "no small file system")
+    return disk
+
+
+def fill(disk):
+    (disk / "filler").write_bytes(bytes(os.statvfs(disk).f_bavail * os.statvfs(disk).f_frsize))
+
+
+@must_hold
+def original_on_a_full_disk_is_old():
+    """On default settings the disk is full, so the folder is copied to a larger one. A ban is acknowledged there. A later start on
+    the original must be a known loss. In the control the first disk has room."""
+    with set_up():
+        server = Operated("A")
+        del server.flags[(at := server.flags.index("--signing-key")):at + 2]
+        server.use_folder(original := (disk := small_disk()) / "data")
+        room = server.start().create()
+        server.stop()
+        CONTROL or fill(disk)
+        server.use_folder(shutil.copytree(original, FOLDER / "copy"))
+        server.start().set_membership(room, user := "@spam:spam.invalid", "ban")
+        server.stop()
+        (disk / "filler").unlink(missing_ok=True)
+        server.use_folder(original)
+        server.launch_until_alive()
+    if not server.status()["losses"]:
+        require(server.membership(room, user) == "ban", "the original passes for current, and lacks an acknowledged ban")
+
+
+@must_hold
+def original_on_a_disk_that_was_away_is_old():
+    """On default settings the folder is copied, and its disk is away while the copy acknowledges a message. A later start on the
+    original must not deny it. In the control the disk stays."""
+    with set_up():
+        server = Operated("A")
+        del server.flags[(at := server.flags.index("--signing-key")):at + 2]
+        (disk := FOLDER / "disk").mkdir()
+        server.use_folder(original := disk / "data")
+        room = server.start().create()
+        server.stop()
+        server.use_folder(shutil.copytree(original, FOLDER / "copy"))
+        CONTROL or disk.rename(FOLDER / "away")
+        said = server.start().say(room)
+        server.stop()
+        CONTROL or (FOLDER / "away").rename(disk)
+        server.use_folder(original)
+        server.launch_until_alive()
+    server.gets_ready(5)
+    require((reply := server.event(room, said)).status in (200, 503), f"an acknowledged message gets {reply}")
+
+
+@must_hold
+def read_only_notes_still_tell_an_old_folder():
+    """The disk of `age_notes` has become read-only, and the data folder is put back to a copy. The server must not pass for current.
+    In the control the notes can be written."""
+    with set_up():
+        server = Operated("A", flags=[f"--set=age_notes={(disk := small_disk())}/notes"]).start()
+        room = server.create()
+        server.stop()
+        copy = shutil.copytree(server.data, FOLDER / "copy")
+        server.start().set_membership(room, user := "@spam:spam.invalid", "ban")
+        server.stop()
+        shutil.rmtree(server.data)
+        copy.rename(server.data)
+        require(CONTROL or execute("mount", "-o", "remount,ro", disk).returncode == 0, "the disk stays writable")
+        server.launch()
+    if server.gets_ready(10) and not server.status()["losses"]:
+        require(server.membership(room, user) == "ban", "the old folder passes for current, and lacks an acknowledged ban")
+
+
 @must_hold
 def start_without_a_free_inode_exits_with_1():
     """A start on a full disk must exit with 1, since the systemd unit never restarts after a 2. This disk has no inode left.
     In the control it has no block left."""
     with set_up():
-        new_mount_namespace = 0x20000
-        require(not ctypes.CDLL(None).unshare(new_mount_namespace), "no mounts of its own")
-        (disk := FOLDER / "disk").mkdir()
-        for words in ["--make-rprivate", "/"], ["-t", "tmpfs", "-o", "size=32m,nr_inodes=200", "disk", disk]:
-            require(execute("mount", *words).returncode == 0, "no small file system")
-        (server := Operated("A")).use_folder(disk / "data")
+        (server := Operated("A")).use_folder((disk := small_disk()) / "data")
         server.start().create()
         server.stop()
         if CONTROL:
-            (disk / "filler").write_bytes(bytes(os.statvfs(disk).f_bavail * os.statvfs(disk).f_frsize))
+            fill(disk)
         else:
             for number in range(os.statvfs(disk).f_favail):
                 (disk / str(number)).touch()
@@ -202,6 +276,7 @@ def deletions_after_a_move_destroy_no_event_of_a_member():
     require_kept(room, event, [witness, member], contact)
 
 
+@must_hold
 def earlier_join_undoes_no_later_deletion():
     """Three replicas have deleted a room. While B is down, A's user joins again, talks and leaves. B returns, and its operator deletes
     the room there once more. It must stay gone. In the control B is up all along."""
@@ -240,6 +315,7 @@ def deletions_destroy_no_undelivered_event_of_a_lost_replica():
         eventually(30, lambda: require(c.event(room, event).status == 200, "an acknowledged message is on no server"))
 
 
+@must_hold
 def old_machine_is_noticed_beside_a_replica_of_the_earlier_version():
     """The replica A has once had a loss. It is upgraded, and B not yet. A's whole machine is then put back to a snapshot.
     That must be a known loss. In the control B is upgraded too."""
@@ -296,4 +372,7 @@ run([
     join_of_another_replica_ends_the_refusal,
     join_amid_an_upgrade_ends_the_refusal,
     start_without_a_free_inode_exits_with_1,
+    original_on_a_full_disk_is_old,
+    original_on_a_disk_that_was_away_is_old,
+    read_only_notes_still_tell_an_old_folder,
 ])

@@ -7,8 +7,8 @@ use roomstate_event::RoomId;
 
 use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
-use crate::files::{remove_if_there, unless_failing, unless_forbidden};
-use crate::folder::{SUCCESSOR_NOTE, short_hash};
+use crate::files::{remove_if_there, unless_failing, unless_gone};
+use crate::folder::{short_hash, successor_of};
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, copied, format, signposts};
 
@@ -98,9 +98,9 @@ pub(crate) fn check(
     if matches!(age, Age::Old | Age::Replaced | Age::Moved) {
         let earlier = if signs.is_new { outdate_earlier_folders(folder)? } else { 0 };
         records.commit_after(count.noted().max(earlier))?;
-        unless_forbidden(folder.remove_age_notes_of_rooms())?;
+        unless_gone(folder.remove_age_notes_of_rooms())?;
     }
-    if age == Age::Moved && is_key_used {
+    if age == Age::Moved {
         // The accounts stay behind, and other servers' rooms know their names, as after an accepted loss.
         copied::put(records, copied::RETIRED_TOKENS, b"moved", br#"{"key":"moved","value":null}"#)?;
     }
@@ -147,7 +147,7 @@ fn lacks_nothing(folder: &Folder, room_id: &RoomId) -> bool {
     let file = folder.room_file(room_id);
     let noted = folder.age_note(&file).and_then(|note| CommitCount::events_in(&note));
     let imported = || Database::open(&file).and_then(|mut it| sum_of_listed(&mut it));
-    let has_gone_on = folder.notes().is_some_and(|it| it.join(SUCCESSOR_NOTE).exists());
+    let has_gone_on = folder.notes().and_then(successor_of).is_some();
     !has_gone_on && noted.is_some_and(|noted| imported().is_ok_and(|it| it == noted))
 }
 

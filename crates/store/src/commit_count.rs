@@ -28,9 +28,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crate::event_sum::EventSum;
-use crate::files::{
-    is_bad_sector, private_file, remove_if_there, sync_folder_of, unless_forbidden,
-};
+use crate::files::{is_bad_sector, private_file, remove_if_there, sync_folder_of, unless_gone};
 use crate::{BootNote, Folder, checksum};
 
 pub(crate) const EXTENSION: &str = "count";
@@ -79,11 +77,8 @@ impl CommitCount {
     /// Like [`open`](Self::open), with the note that the folder has for this database.
     pub fn open_in(folder: &Folder, database: &Path) -> io::Result<Self> {
         let open = |note: PathBuf| Self::open_with(&note, folder.has_notes_outside());
-        let note = folder
-            .age_note(database)
-            .map(|note| unless_forbidden(open(note)))
-            .transpose()?
-            .flatten();
+        let note =
+            folder.age_note(database).map(|note| unless_gone(open(note))).transpose()?.flatten();
         let boot_note = Some((folder.boot_note().clone(), folder.within(database).into()));
         Ok(Self { note: note.map(Box::new), boot_note, ..Self::open(database)? })
     }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::commit_count::CommitCount;
-use crate::files::{remove_if_there, unless_failing, unless_forbidden};
-use crate::folder::{SUCCESSOR_NOTE, owner_of, replace, take_in_notes};
+use crate::files::{remove_if_there, unless_failing, unless_forbidden, unless_gone};
+use crate::folder::{SUCCESSOR_NOTE, owner_of, replace, successor_of, take_in_notes};
 use crate::{Database, Folder, age, format, lock, signposts};
 
 /// Has a folder's notes say all that those of its other copies do. The caller commits.
@@ -32,36 +32,37 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
     let Some(own) = folder.notes() else { return Ok(()) };
     let is_stopped = |notes: &&PathBuf| owner_of(notes).is_none_or(|it| !lock::is_locked(&it.1));
     for notes in notes_of_copies(own, records)?.iter().filter(is_stopped) {
+        let mut outdated = None;
         if let Some(age) = unless_failing(notes, age::later_than(notes)) {
             // After a crash in between, this folder takes those notes in again.
             records.commit_after(age)?;
-            let named = replace(&notes.join(SUCCESSOR_NOTE), own.to_string_lossy().as_bytes());
-            unless_failing(notes, named.and_then(|()| age::note(notes, age)));
+            // The age comes first, since it needs no room on a full disk.
+            let name_ours =
+                |()| replace(&notes.join(SUCCESSOR_NOTE), own.to_string_lossy().as_bytes());
+            outdated = unless_failing(notes, age::note(notes, age).and_then(name_ours));
+        }
+        if outdated.is_none() {
+            signposts::name_successor(notes, own);
         }
     }
-    unless_forbidden(remove_if_there(&own.join(SUCCESSOR_NOTE)))?;
+    unless_gone(remove_if_there(&own.join(SUCCESSOR_NOTE)))?;
     signposts::forget_successor_of(own);
-    // An earlier version has stored only the name of its notes, which may be anywhere.
-    let is_elsewhere = |it: &PathBuf| it.is_relative() && !own.with_file_name(it).exists();
-    if let Some(name) = format::last_notes(records)?.filter(is_elsewhere) {
-        signposts::name_successor(&name, own);
+    // Their disk may not be mounted, and an earlier version has stored only their name.
+    let is_out_of_reach = |it: &PathBuf| places_of(it, own).all(|it| owner_of(&it).is_none());
+    if let Some(last) = format::last_notes(records)?.filter(|it| it != own).filter(is_out_of_reach)
+    {
+        signposts::name_successor(&last, own);
     }
     format::set_last_notes(records, own)
 }
 
 /// The notes with which the folder has last served, and those of all that have taken their place or ours.
 fn notes_of_copies(own: &Path, records: &mut Database) -> io::Result<Vec<PathBuf>> {
-    let successor_of = |it: &Path| {
-        let noted = fs::read_to_string(it.join(SUCCESSOR_NOTE)).ok().map(Into::into);
-        noted.or_else(|| signposts::successor_of(it))
-    };
     let mut named =
         Vec::from_iter(format::last_notes(records)?.into_iter().chain(successor_of(own)));
     let mut found = Vec::new();
     while let Some(path) = named.pop() {
-        // The place of all notes may have moved too.
-        let beside_ours = own.with_file_name(path.file_name().unwrap_or_default());
-        for notes in [path, beside_ours].iter().filter_map(|it| fs::canonicalize(it).ok()) {
+        for notes in places_of(&path, own) {
             if notes != own && owner_of(&notes).is_some() && !found.contains(&notes) {
                 named.extend(successor_of(&notes));
                 found.push(notes);
@@ -69,4 +70,10 @@ fn notes_of_copies(own: &Path, records: &mut Database) -> io::Result<Vec<PathBuf
         }
     }
     Ok(found)
+}
+
+/// Where some notes are found. The place of all notes may have moved too.
+fn places_of(notes: &Path, own: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let beside_ours = own.with_file_name(notes.file_name().unwrap_or_default());
+    [notes.into(), beside_ours].into_iter().filter_map(|it| fs::canonicalize(it).ok())
 }

@@ -90,8 +90,16 @@ pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     cfg!(unix) && error.raw_os_error() == Some(5)
 }
 
-/// A server runs without the notes if it may not write in their place. Any other failure stops it, as
-/// a note that has fallen behind would let an old folder pass.
+/// A server goes on if its notes are removed, since a note that is missing only fails to tell. Any other failure stops
+/// it, as a note that has fallen behind would let an old folder pass.
+pub(crate) fn unless_gone<T>(noted: io::Result<T>) -> io::Result<Option<T>> {
+    match noted {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        noted => unless_forbidden(noted),
+    }
+}
+
+/// A server runs without notes if it has none, and may not write in their place.
 pub(crate) fn unless_forbidden<T>(noted: io::Result<T>) -> io::Result<Option<T>> {
     use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
     match noted {

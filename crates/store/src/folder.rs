@@ -72,6 +72,29 @@ impl Folder {
             let owner = format!("{server_name} {}", path.display());
             place.join(format!("roomstate-age-{}", short_hash(&owner)))
         });
+        let has_notes = given.exists() || target.exists();
+        let taken = self.take_notes(given, target, server_name, count_of);
+        if !has_notes {
+            files::unless_forbidden(taken)?;
+        } else if let Err(error) = taken {
+            let place = place.display();
+            let reason =
+                format!("cannot write the notes of the data folder's age in {place}: {error}");
+            return Err(io::Error::new(error.kind(), reason));
+        }
+        if place == given_path.with_added_extension("notes") {
+            self.notes().inspect(|it| signposts::point_to(it));
+        }
+        Ok(())
+    }
+
+    fn take_notes(
+        &mut self,
+        given: PathBuf,
+        target: PathBuf,
+        server_name: &str,
+        count_of: CountOf,
+    ) -> io::Result<()> {
         // Such a name is a link to notes that are lost.
         [&given, &target]
             .iter()
@@ -91,9 +114,6 @@ impl Folder {
                 files::link_to_sibling(&other, notes)?
             }
             Err(_) => files::link_to_sibling(&other, notes)?,
-        }
-        if place == given_path.with_added_extension("notes") {
-            signposts::point_to(notes);
         }
         let owner = format!("{server_name}\n{}", fs::canonicalize(&self.path)?.display());
         match fs::read_to_string(notes.join(OWNER_NOTE)) {
@@ -190,7 +210,7 @@ impl Folder {
     /// Notes a room's known residents durably, where they outlast its file, and if possible the folder.
     pub fn set_residents_note(&self, room_id: &RoomId, note: &[u8]) -> io::Result<()> {
         let note = checksum::wrap(RESIDENTS_NOTE_SEED, note);
-        files::unless_forbidden(replace(&self.residents_note_file(room_id), &note)).map(drop)
+        files::unless_gone(replace(&self.residents_note_file(room_id), &note)).map(drop)
     }
 
     pub(crate) fn residents_note_file(&self, room_id: &RoomId) -> PathBuf {
@@ -316,6 +336,12 @@ impl Folder {
 pub(crate) fn owner_of(notes: &Path) -> Option<(String, PathBuf)> {
     let note = fs::read_to_string(notes.join(OWNER_NOTE)).ok()?;
     note.split_once('\n').map(|(name, path)| (name.to_owned(), PathBuf::from(path)))
+}
+
+/// The notes of the copy that has taken the place of the folder with these.
+pub(crate) fn successor_of(notes: &Path) -> Option<PathBuf> {
+    let noted = fs::read_to_string(notes.join(SUCCESSOR_NOTE)).ok().map(Into::into);
+    signposts::successor_of(notes).or(noted)
 }
 
 /// Copies from `others` what `notes` lack, and all about each database that has a higher count there.

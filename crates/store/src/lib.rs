@@ -32,6 +32,7 @@ mod pages;
 mod partial_rooms;
 mod record_counts;
 mod records;
+pub mod rejoins;
 mod remains;
 mod repair;
 mod room_files;

@@ -28,13 +28,13 @@ pub(crate) type Mark = [u8; 16];
 
 /// The mark of the rooms that were wanted before there were marks. It is the same in every copy of a
 /// folder, and every deletion ends it.
-const FIRST: Mark = [0; 16];
+pub(crate) const FIRST: Mark = [0; 16];
 
 /// What a disk knows of one room.
 #[derive(Default)]
 pub(crate) struct Marks {
     given: BTreeSet<Mark>,
-    ended: BTreeSet<Mark>,
+    pub ended: BTreeSet<Mark>,
     /// Whether an earlier version has deleted it, which counts only while it has no live mark.
     has_old_deletion: bool,
 }
@@ -85,9 +85,11 @@ pub(crate) fn give(records: &mut Database, room_id: &RoomId, mark: &Mark) -> io:
 
 /// Records the operator's deletion of a room.
 pub(crate) fn end_all(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-    for mark in Marks::of(records, room_id)?.live().chain([&FIRST]) {
+    for mark in Marks::of(records, room_id)?.live() {
         copied::put(records, ENDED_MARKS, &key_of(room_id, mark), b"")?;
     }
+    // A deletion that is repeated gets a new version too, which no earlier join has seen.
+    copied::renew(records, ENDED_MARKS, &key_of(room_id, &FIRST), Vec::new())?;
     let version = copied::next_version(records)?;
     records.put(STANDING_TABLE, room_id.as_bytes(), &version.to_be_bytes())
 }

@@ -22,9 +22,9 @@ pub(crate) fn all() -> Vec<PathBuf> {
     links().filter_map(|it| fs::canonicalize(it).ok()).collect()
 }
 
-/// Tells a folder of whose notes only the `name` is known that `notes` have taken their place.
-pub(crate) fn name_successor(name: &Path, notes: &Path) {
-    set(name.with_extension(SUCCESSOR).as_os_str(), notes);
+/// Tells a folder whose notes cannot be written that `notes` have taken their place. The name of those `earlier` is enough.
+pub(crate) fn name_successor(earlier: &Path, notes: &Path) {
+    set(earlier.with_extension(SUCCESSOR).file_name().unwrap_or_default(), notes);
 }
 
 pub(crate) fn successor_of(notes: &Path) -> Option<PathBuf> {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use crate::commit_count::{self, CommitCount};
-use crate::files::{self, sync_folder_of, unless_forbidden};
+use crate::files::{self, sync_folder_of};
 use crate::format::{self, Format};
 use crate::lock::Lock;
 use crate::losses::{RECORDS_SET_ASIDE, mark_notes_lost, record_in};
@@ -51,7 +51,7 @@ impl Store {
         let mut folder = Folder::create(path)?;
         let lock = Lock::take(path)?;
         if let Some((place, name)) = age_notes.zip(server_name) {
-            unless_forbidden(folder.note_age_in(place, name, CommitCount::recorded_of))?;
+            folder.note_age_in(place, name, CommitCount::recorded_of)?;
         }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;

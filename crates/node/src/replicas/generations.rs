@@ -51,6 +51,21 @@ struct Heard {
     is_dropped: bool,
 }
 
+/// The generation that a replica holds for us.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(super) struct Held {
+    run: u32,
+    tick: u64,
+    /// An earlier version drops it, so that no refill of ours can explain what that holds.
+    refills: Option<u64>,
+}
+
+impl From<DiskGeneration> for Held {
+    fn from(DiskGeneration { run, tick, refills }: DiskGeneration) -> Self {
+        Self { run, tick, refills: Some(refills) }
+    }
+}
+
 /// What we know of a replica's earlier disk.
 pub(super) struct Memory {
     pub generation: Option<DiskGeneration>,
@@ -116,7 +131,7 @@ impl Generations {
     pub async fn examine(
         &self,
         name: &ServerName,
-        held: Option<DiskGeneration>,
+        held: Option<Held>,
         has_lost: bool,
     ) -> Result<(), JobError> {
         if self.is_examined_by(name) {
@@ -132,8 +147,9 @@ impl Generations {
                     .record_old_disk(&context.folder, &name)
                     .map_err(JobError::unavailable)?;
                 context.records.transact(|records| {
-                    let refills =
-                        number(records, REFILLS)?.unwrap_or(0).max(held.refills.saturating_add(1));
+                    let refills = number(records, REFILLS)?
+                        .unwrap_or(0)
+                        .max(held.refills.unwrap_or(0).saturating_add(1));
                     records.put(RUNS_TABLE, REFILLS, &refills.to_be_bytes())
                 })
             })
@@ -355,9 +371,10 @@ fn count_as_complete(records: &mut Database, refills: u64) -> io::Result<()> {
     [REFILLS, COMPLETE_REFILLS].iter().try_for_each(|it| records.put(RUNS_TABLE, it, &value))
 }
 
-fn is_of_later_disk(records: &mut Database, held: DiskGeneration) -> io::Result<bool> {
+fn is_of_later_disk(records: &mut Database, held: Held) -> io::Result<bool> {
+    let complete = number(records, COMPLETE_REFILLS)?.unwrap_or(0);
     Ok(number(records, &held.run.to_be_bytes())? < Some(held.tick)
-        && number(records, COMPLETE_REFILLS)?.unwrap_or(0) <= held.refills)
+        && held.refills.is_none_or(|it| complete <= it))
 }
 
 fn number(records: &mut Database, key: &[u8]) -> io::Result<Option<u64>> {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::generations::OwnLoss;
+use super::generations::{Held, OwnLoss};
 use super::{Replicas, copies};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing, errors};
 
@@ -72,7 +72,7 @@ struct Page {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     own_loss: Option<OwnLoss>,
     /// The last generation that the asker left here.
-    generation: Option<DiskGeneration>,
+    generation: Option<Held>,
     /// Whether the answering server may have lost some of the asker's records since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     lacks_records: bool,
@@ -572,7 +572,8 @@ async fn serve_rooms(
         page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick, refills });
         let memory = generations.swap(origin.clone(), new, query.lacks_records).await?;
-        (page.generation, page.lacks_records) = (memory.generation, memory.lacks_records);
+        (page.generation, page.lacks_records) =
+            (memory.generation.map(Held::from), memory.lacks_records);
         if seen == UNSEEN {
             page.own_generation = generations.for_replica(&origin).await?;
         }

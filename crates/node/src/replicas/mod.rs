@@ -58,6 +58,8 @@ struct Shared {
     inventory: Mutex<Inventory>,
     /// Wakes the task that drives the inventory.
     wake: Notify,
+    /// Wakes the task that follows the replicas' joins of deleted rooms.
+    new_rejoins: Notify,
     /// Whether all replicas have handed over their lists of rooms, since the start and since the
     /// last known loss. Without replicas it is always true.
     are_heard: watch::Sender<bool>,
@@ -156,6 +158,7 @@ impl Replicas {
             list: Mutex::new(names.iter().map(replica).collect()),
             inventory: Mutex::new(inventory),
             wake: Notify::new(),
+            new_rejoins: Notify::new(),
             reclaimed: Mutex::default(),
             to_reread: Mutex::default(),
             discarded: Mutex::default(),
@@ -184,7 +187,7 @@ impl Replicas {
         self.0.context.stop.spawn(inventory::Driver::new(self.clone()).run());
         self.0.context.stop.spawn(watching::keep_watching(self.clone()));
         self.0.context.stop.spawn(returning::keep_catching_up(self.clone()));
-        self.resume_rejoins();
+        self.0.context.stop.spawn(rejoined::keep_following(self.clone()));
         for Replica { name, .. } in self.all() {
             self.0.context.stop.spawn(records::keep_telling(self.clone(), name));
         }

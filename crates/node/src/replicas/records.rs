@@ -80,9 +80,6 @@ struct Changed {
     /// The events that must have resolved first, and their room.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     past: Option<(RoomId, Vec<EventId>)>,
-    /// A room that the sender had deleted, and has just joined again.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    rejoined: Option<RoomId>,
 }
 
 impl Taken {
@@ -124,14 +121,12 @@ impl Replicas {
     }
 }
 
-/// Tells a replica that we have joined a deleted room again.
-pub(super) async fn tell_rejoined(
+/// Takes the rows that a replica has changed since they were last taken.
+pub(super) async fn take_changed_rows(
     replicas: &Replicas,
     replica: &ServerName,
-    room_id: &RoomId,
 ) -> Result<(), ClientError> {
-    let changed = Changed { rejoined: Some(room_id.clone()), ..Changed::default() };
-    replicas.0.client.post(replica, CHANGED_PATH).json(&changed).send().await.map(drop)
+    take_rows(replicas, replica, true).await
 }
 
 /// Tells a replica of every change, also of those that no acknowledgement waits for.
@@ -303,6 +298,9 @@ async fn merge(
     if changed.iter().any(|row| with_words.contains(&&*row.table)) {
         replicas.scrub_records_soon();
     }
+    if changed.iter().any(roomstate_store::rejoins::is_one) {
+        replicas.0.new_rejoins.notify_one();
+    }
     for row in changed.into_iter().filter(|row| row.owner.is_none()) {
         replicas.host().restore_row(row).await?;
     }
@@ -383,10 +381,7 @@ async fn take_changes(
     if !replicas.0.context.is_replica(&request.origin) {
         return Err(super::not_listed());
     }
-    let Changed { room_id, row, past, rejoined } = request.json()?;
-    if let Some(room_id) = rejoined {
-        replicas.host().undelete(room_id).await?;
-    }
+    let Changed { room_id, row, past } = request.json()?;
     if let Some((room_id, events)) = past {
         let room = super::past::held_room(&replicas, &request.origin, Some(room_id))?;
         super::past::pull_until_resolved(&replicas, &room, &request.origin, events).await?;

@@ -14,7 +14,7 @@ use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::losses::has_lost_everywhere;
 use crate::marks::{self, MARKING_TABLE, Marks, room_id_in};
 use crate::repair::REPLACEMENTS;
-use crate::{Database, Folder, Loss, Remains};
+use crate::{Database, Folder, Loss, Remains, rejoins};
 
 /// The rooms whose files have yet to go, so that a crash leaves none behind.
 const REMOVALS_TABLE: &str = "unfinished removals";
@@ -88,13 +88,27 @@ impl RoomFiles {
     /// Records that the operator wants a room. That ends its deletion, also one that this disk has lost
     /// and a replica may yet hand back. Says whether it was deleted here. No event comes back by this.
     pub fn undelete(&self, room_id: &RoomId) -> io::Result<bool> {
-        if self.is_deleted(room_id) && self.losses.all().is_empty() {
-            remove_if_there(&self.folder.residents_note_file(room_id))?;
-        }
+        self.forget_residents_of_deleted(room_id)?;
         self.records.transact(|records| {
             marks::give_new(records, room_id)?;
             Ok(self.deleted.write().remove(room_id))
         })
+    }
+
+    /// Marks the deleted rooms that one of the `replicas` has [joined since](rejoins), and says whether there are any.
+    /// They are refused until the marks are [followed](Self::follow_marks).
+    pub fn mark_rejoined(&self, own_name: &str, replicas: &[ServerName]) -> io::Result<bool> {
+        let rooms = self.records.transact(|it| rejoins::follow(it, own_name, replicas))?;
+        rooms.iter().try_for_each(|it| self.forget_residents_of_deleted(it))?;
+        Ok(!rooms.is_empty())
+    }
+
+    /// After a loss, the note may be what a room that comes back has to catch up by.
+    fn forget_residents_of_deleted(&self, room_id: &RoomId) -> io::Result<()> {
+        match self.is_deleted(room_id) && self.losses.all().is_empty() {
+            true => remove_if_there(&self.folder.residents_note_file(room_id)),
+            false => Ok(()),
+        }
     }
 
     /// Marks every room that is held, joined or `parked`, and from now on each that comes. That is due
