@@ -316,6 +316,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [Two of four replicas that were cut off together denied the others' events](bugs/two-of-four-replicas-denied-the-others-events.md).
 - [A returning replica raised a loss again that the operator had accepted](bugs/a-returning-replica-raised-an-accepted-loss-again.md).
 - [After a rollback, the earlier program refuses clients' sync tokens](bugs/the-earlier-program-refuses-sync-tokens.md).
+- [A new join missed a replica's deletion, or undid a later one](bugs/a-new-join-missed-a-replica-s-deletion-or-undid-a-later-one.md).
+- [Amid an upgrade, a replica's old machine was no known loss](bugs/an-earlier-replica-noticed-no-old-machine.md).
+- [A folder that was copied off a full disk stayed current](bugs/a-folder-copied-off-a-full-disk-stayed-current.md).
+- [Read-only notes were not even read, so an old folder passed for current](bugs/read-only-notes-were-not-read.md).
 - [A surviving replica refused even the state at an old event](bugs/a-surviving-replica-refused-the-state-at-an-old-event.md).
 - [An unforced deletion destroyed the ban of the last other resident](bugs/a-deletion-destroyed-the-last-resident-s-ban.md).
 - [After a restore on default settings, nobody could speak or join in a room whose only notary the server was](bugs/a-restore-on-default-settings-lost-the-notary.md).

@@ -8,6 +8,8 @@
 
 **Fix.** That debt is a row, which is saved with the join and taken up once the replicas are heard. A disk with a known loss drops it, since it may have been paid and would undo a later deletion.
 
+That row has since [given way to one that names the deletion](a-new-join-missed-a-replica-s-deletion-or-undid-a-later-one.md).
+
 **Test.** The scenario `new-join-ends-the-refusal-of-a-replica-that-was-down`.
 
-**Cost.** One table, which earlier versions pass over. After a lost disk the cure is still `delete-room --undo`.
+**Cost.** One table, which earlier versions pass over.
