@@ -18,6 +18,7 @@ from lib.scenarios import (
     run,
     set_up,
     throughout,
+    within,
 )
 
 
@@ -293,7 +294,8 @@ def earlier_join_undoes_no_later_deletion():
         a.set_membership(room, a.user, "leave", sender=a.user)
         time.sleep(22)  # so that A's next try comes after the deletion
         CONTROL or b.start()
-        b.do("delete-room", room)
+        # B has nothing to delete between the end of its refusal and its fetching of the room.
+        require(within(30, lambda: b.command("delete-room", room).returncode == 0), "B does not delete the room")
     throughout(35, lambda: require(b.event(room, event).status != 200, "the deleted room is back"))
 
 

@@ -214,11 +214,6 @@ impl replicas::Host for SyncHost {
         async move { Ok(server?.follow_deletions().await?) }.boxed()
     }
 
-    fn undelete(&self, room_id: RoomId) -> BoxFuture<'static, Result<(), JobError>> {
-        let server = self.server();
-        async move { Ok(server?.undelete_room(&room_id).await.map(drop)?) }.boxed()
-    }
-
     fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError> {
         self.server()?.mark_rooms(are_given_up)
     }

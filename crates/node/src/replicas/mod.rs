@@ -109,9 +109,6 @@ pub trait Host: Send + Sync + 'static {
     /// Carries out the deletions of rooms that have come back from a replica, and their undoing.
     fn follow_deletions(&self) -> BoxFuture<'static, Result<(), JobError>>;
 
-    /// Stops refusing a deleted room.
-    fn undelete(&self, room_id: RoomId) -> BoxFuture<'static, Result<(), JobError>>;
-
     /// [Marks](roomstate_store::RoomFiles::mark_all) all rooms that the server has anything of. It blocks.
     fn mark_rooms(&self, are_given_up: bool) -> Result<(), JobError>;
 
