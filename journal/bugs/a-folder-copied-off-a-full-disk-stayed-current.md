@@ -10,4 +10,4 @@
 
 **Test.** The scenarios `original-on-a-full-disk-is-old` and `original-on-a-disk-that-was-away-is-old`.
 
-**Cost.** None. The link helps only if both run as one user on one machine.
+**Cost.** None. The link helps only if both run as one user on one machine, and hold the same signing key.

@@ -12,4 +12,4 @@
 
 **Test.** The scenario `survivor-answers-once-one-replica-is-back`.
 
-**Cost.** None. The other reads [were another bug](a-surviving-replica-waited-for-both-others.md).
+**Cost.** None. The other reads [still wait](a-surviving-replica-waited-for-both-others.md).

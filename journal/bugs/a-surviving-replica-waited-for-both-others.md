@@ -1,22 +1,21 @@
-# After two of three replicas were down, the third refused reads until both were back
+# After two of three replicas were down, the third refuses reads until both are back
 
-**How it showed.** It had run throughout and had every event, and gave 503 to `/sync`, to backups and to most reads, although one of the others was up again.
+**How it showed.** It has run throughout and has every event, and gives 503 to `/sync`, to backups and to most reads, although one of the others is up again.
 
 **Found by.** A model that tested the latest fixes.
 
-**Cause.** A server that has been alone [may be out](a-replica-that-was-out-answered-from-its-old-state.md). It took a hand-over only from a replica that had heard all of its own, which a restarted one cannot while the last is down.
+**Cause.** A server that has been alone [may be out](a-replica-that-was-out-answered-from-its-old-state.md). It takes a hand-over only from a replica that has heard all of its own, which a restarted one cannot while the last is down.
 
-**Fix.** A replica that has caught up writes the count of each commit to a note in its machine's memory, whose name is in `server.db`. The next start removes that note. If the folder has all that it lists, the restart is as good as a pause: the replica hands over, and copies with it count.
+**Fix.** Two were made and undone, since each let an old disk vouch.
 
-**What failed.** At first a replica stood in if its notes on disk showed no loss. A model that tested that cut the first off, let the others acknowledge a ban, killed one, and put the other's whole disk back with its notes. The first denied the ban, and gave a backup without it.
+1. The restarted replica stood in if its notes on disk showed no loss. A model that tested it cut the first off, let the others acknowledge a ban, killed one, and put the other's whole disk back with its notes. The first denied the ban, and gave a backup without it.
+2. A replica wrote the count of each commit to a note in `/dev/shm`, which goes back with no disk, and stood in if its next start found all those commits (9f43739e, 8bb8439d). The survivor then synced, gave backups and acknowledged again, and a disk that was put back was noticed. But the note shows only that this machine has seen no later run. A model that tested it moved the replica to another machine, had a ban acknowledged there, and started it on its former machine again. The first denied the ban. Removing the note at a clean stop would leave that for a move after a crash. Nor did it help after a reboot.
 
-**What remains, and why.** After a reboot the note is gone, and the survivor waits for both. Take two runs. In one, B and C lose power. In the other, A is cut off at that moment, B and C acknowledge a ban, C dies, and B's disk is put back to that moment. A has seen the same in both, although it never stopped, and B's disk is the same. Two of three must be able to acknowledge without the third, so no other protocol avoids the second run. Only something of B's that is on no disk tells them apart.
+**Why no fix is possible.** Take two runs. In one, B and C lose power. In the other, A is cut off at that moment, B goes on elsewhere and acknowledges a ban with C, both die, and B comes back on its disk of that moment. A has seen the same in both, although it never stopped, and so has all that is on B's machine. Two of three must be able to acknowledge without the third, so no other protocol avoids the second run. In it only C has the ban, and only one disk is lost, which `copies = 1` must cover.
 
 **What else was weighed.** Refused connections would show that the others were down. But a firewall refuses too, and a machine without power does not. A file's inode and change time give a copy away, but not a snapshot of the volume.
-A farewell from both at a clean stop would cover planned reboots, but not the power cut that takes two machines at once.
+A farewell from both at a clean stop would be evidence, but only for an outage that the operator has planned.
 
-**Test.** The scenarios `survivor-syncs-once-one-replica-is-back` and `survivor-serves-in-full-once-one-replica-is-back`, the table in `store/tests/rebooting.rs`, and the model's `nor_is_it_if_a_restart_on_an_intact_disk_counts_as_a_pause`.
-`survivor-does-not-catch-up-with-an-old-folder` and `survivor-does-not-catch-up-with-an-old-disk` guard the other side. `survivor-serves-once-one-rebooted-replica-is-back` is expected to fail.
+**Test.** The scenario `survivor-syncs-once-one-replica-is-back` is expected to fail. `survivor-does-not-catch-up-with-an-old-folder`, `survivor-does-not-catch-up-with-an-old-disk` and `replica-s-former-machine-passes-for-no-intact-disk` guard the other side.
 
-**Cost.** With three replicas or more, an unsynced write of 64 bytes for each commit, and one more commit at each start. One optional field between replicas. A new container has a new `/dev/shm`, and so counts as a reboot.
-A folder that has served on another machine or under an earlier version, and is then put back to before that, passes for intact.
+**Cost.** None. The wait ends with the last replica, or with `accept-loss`.

@@ -1,8 +1,6 @@
 """What is left of three or four replicas, when two of them are down or cut off."""
-from pathlib import Path
-
 from lib.clients import Person
-from lib.federation import patiently, require_alike, start_all
+from lib.federation import require_alike, start_all
 from lib.members import Links
 from lib.operating import replicas
 from lib.scenarios import (
@@ -29,37 +27,6 @@ def outlive_two_replicas():
     second.kill(), third.kill()
     require(within(40, lambda: survivor.call("/ready").status == 503), "the survivor does not notice")
     return group, ada, room
-
-
-def require_full_service(server, ada, room):
-    require((reply := patiently(40, lambda: ada.ask("GET", "sync"))).status == 200, f"40 s after one replica is back, /sync gets {reply}")
-    require(b"before the fault" in server.backup().read_bytes(), "a backup lacks a message")
-    require((reply := patiently(30, lambda: server.try_to_say(room, sender=ada.id))).status == 200, f"a send gets {reply}")
-    require(reply.json["copies"] == 1, f"a send is acknowledged without a copy: {reply}")
-
-
-@must_hold
-def survivor_serves_in_full_once_one_replica_is_back():
-    """Two of three replicas were down, and one is back. The third must sync, give a backup and acknowledge. In the control both are back."""
-    (survivor, *others), ada, room = outlive_two_replicas()
-    for server in others[:1 + CONTROL]:
-        server.launch_until_alive()
-    require_full_service(survivor, ada, room)
-
-
-def survivor_serves_once_one_rebooted_replica_is_back():
-    """The same, if the machine of that replica has rebooted, which empties its memory. In the control it has not."""
-    (survivor, second, _), ada, room = outlive_two_replicas()
-    with set_up():
-        def is_its_note(file):
-            try:
-                return file.read_text().split("\n")[0].rstrip() == str(second.data.resolve())
-            except OSError:
-                return False
-        for note in filter(is_its_note, Path("/dev/shm").glob("roomstate-run-*")):
-            CONTROL or note.unlink()
-        second.launch_until_alive()
-    require_full_service(survivor, ada, room)
 
 
 @must_hold
@@ -99,5 +66,4 @@ def half_of_four_replicas_denies_nothing():
     require(within(60, lambda: a.event(room, "$" + "A" * 43).status == 404), "after the heal, no event is denied")
 
 
-run([survivor_serves_in_full_once_one_replica_is_back, survivor_serves_once_one_rebooted_replica_is_back,
-     last_replica_acknowledges_nothing_alone, half_of_four_replicas_denies_nothing], seconds=240)
+run([last_replica_acknowledges_nothing_alone, half_of_four_replicas_denies_nothing], seconds=240)

@@ -49,7 +49,6 @@ def outlive_two_replicas():
     return survivor, ada, room, said
 
 
-@must_hold
 def survivor_syncs_once_one_replica_is_back():
     """Two of three replicas were down, and one is back. The one that ran throughout must answer a sync. In the control both are back."""
     _, ada, room, _ = outlive_two_replicas()

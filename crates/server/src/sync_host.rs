@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{EventId, Pdu, RoomId, ServerName, base64, json};
+use roomstate_event::{EventId, Pdu, ServerName, base64, json};
 use roomstate_federation::ClientError;
 use roomstate_matrix::RemoteHistory;
 use roomstate_node::intake::Provenance;

@@ -8,15 +8,12 @@ use roomstate_event::RoomId;
 use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_failing, unless_gone};
-use crate::folder::{short_hash, successor_of};
+use crate::folder::{have_one_key, successor_of};
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, copied, format, signposts};
 
 /// More commits than a crash can have left unnoted.
 const OUTDATED_BY: u64 = 16;
-
-/// One row, with the name of the last [`BootNote`](crate::BootNote).
-const BOOT_NOTE_TABLE: &str = "boot note";
 
 /// What a server finds at its start.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,21 +56,6 @@ impl Signs {
     }
 }
 
-/// Has the folder's age noted in the machine's memory for the rest of this `run`. The folder must have all that its
-/// server has ever saved. The caller commits.
-pub fn begin_boot_note(folder: &Folder, records: &mut Database, run: u32) -> io::Result<()> {
-    let name =
-        short_hash(&format!("{run} {}", std::path::absolute(folder.server_file())?.display()));
-    records.put(BOOT_NOTE_TABLE, b"", name.as_bytes())?;
-    folder.boot_note().begin(&name)
-}
-
-/// Takes away the last run's note. An import does so too, since its commits could make an old folder pass.
-pub(crate) fn take_boot_note(folder: &Folder, records: &mut Database) -> io::Result<()> {
-    let Some(name) = records.get(BOOT_NOTE_TABLE, b"")? else { return Ok(()) };
-    folder.boot_note().take_last(&String::from_utf8_lossy(&name), CommitCount::peek)
-}
-
 /// Records the loss that a starting server's folder shows, unless one is known already.
 pub(crate) fn check(
     folder: &Folder,
@@ -111,7 +93,9 @@ pub(crate) fn check(
 /// Twins never hold the same room.
 fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
     let (rooms, mut highest) = (folder.room_files("db")?, 0);
-    let others = [folder.other_notes(), folder.of_other_folders(signposts::all())].concat();
+    let mut elsewhere = folder.of_other_folders(signposts::all());
+    elsewhere.retain(|(notes, _)| folder.notes().is_some_and(|own| have_one_key(own, notes)));
+    let others = [folder.other_notes(), elsewhere].concat();
     for (notes, _) in others.iter().filter(|(_, is_running)| !is_running) {
         let counts =
             rooms.iter().filter_map(|it| Some(CommitCount::path(&notes.join(it.file_name()?))));

@@ -25,11 +25,10 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use crate::event_sum::EventSum;
 use crate::files::{is_bad_sector, private_file, remove_if_there, sync_folder_of, unless_gone};
-use crate::{BootNote, Folder, checksum};
+use crate::{Folder, checksum};
 
 pub(crate) const EXTENSION: &str = "count";
 const COPY_BYTES: usize = 12;
@@ -43,8 +42,6 @@ pub(crate) struct CommitCount {
     recorded: Option<u64>,
     is_synced: bool,
     note: Option<Box<Self>>,
-    /// With the database's path within its folder.
-    boot_note: Option<(Arc<BootNote>, PathBuf)>,
 }
 
 impl CommitCount {
@@ -71,7 +68,9 @@ impl CommitCount {
         if bytes.is_empty() && is_synced {
             sync_folder_of(&path)?;
         }
-        Ok(Self { file, recorded: recorded_in(&bytes), is_synced, note: None, boot_note: None })
+        let intact = |copy| checksum::unwrap(CHECKSUM_SEED, copy).ok()?.try_into().ok();
+        let recorded = bytes.chunks(COPY_BYTES).filter_map(intact).map(u64::from_le_bytes).max();
+        Ok(Self { file, recorded, is_synced, note: None })
     }
 
     /// Like [`open`](Self::open), with the note that the folder has for this database.
@@ -79,8 +78,7 @@ impl CommitCount {
         let open = |note: PathBuf| Self::open_with(&note, folder.has_notes_outside());
         let note =
             folder.age_note(database).map(|note| unless_gone(open(note))).transpose()?.flatten();
-        let boot_note = Some((folder.boot_note().clone(), folder.within(database).into()));
-        Ok(Self { note: note.map(Box::new), boot_note, ..Self::open(database)? })
+        Ok(Self { note: note.map(Box::new), ..Self::open(database)? })
     }
 
     /// Whether the note has seen a later database than one with this many commits.
@@ -96,11 +94,6 @@ impl CommitCount {
     /// The count that is recorded for a database, or zero.
     pub fn recorded_of(database: &Path) -> io::Result<u64> {
         Ok(Self::open(database)?.recorded.unwrap_or_default())
-    }
-
-    /// The same if it is readable, without making the file.
-    pub fn peek(database: &Path) -> Option<u64> {
-        recorded_in(&std::fs::read(Self::path(database)).ok()?)
     }
 
     /// Starts the count of a database that had none.
@@ -155,14 +148,8 @@ impl CommitCount {
             self.file.sync_data()?;
         }
         self.recorded = Some(commits);
-        self.note.iter_mut().try_for_each(|note| note.write_with(commits, events))?;
-        self.boot_note.iter().try_for_each(|(note, database)| note.write(database, commits))
+        self.note.iter_mut().try_for_each(|note| note.write_with(commits, events))
     }
-}
-
-fn recorded_in(file: &[u8]) -> Option<u64> {
-    let intact = |copy| checksum::unwrap(CHECKSUM_SEED, copy).ok()?.try_into().ok();
-    file.chunks(COPY_BYTES).take(2).filter_map(intact).map(u64::from_le_bytes).max()
 }
 
 #[cfg(test)]
@@ -178,8 +165,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut count = CommitCount::open(&folder.path().join("room.db")).unwrap();
         let file = File::options().write(true).open("/dev/null").unwrap();
-        let note = CommitCount::open(&folder.path().join("note.db")).unwrap();
-        count.note = Some(Box::new(CommitCount { file, ..note }));
+        count.note =
+            Some(Box::new(CommitCount { file, recorded: None, is_synced: true, note: None }));
         assert!(count.write(2).is_err());
         assert!(!count.is_older_than_noted(1));
     }

@@ -19,19 +19,20 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fs, io};
 
 use roomstate_event::{RoomId, ServerName};
 use sha2::{Digest, Sha256};
 
 use crate::files::{self, remove_if_there};
-use crate::{BootNote, checksum, lock, signposts};
+use crate::{checksum, lock, signposts};
 
 /// Among a folder's notes: its server's name, and its path.
 const OWNER_NOTE: &str = "owner";
 /// Among a folder's notes: the path of the notes of a copy that has taken its place.
 pub(crate) const SUCCESSOR_NOTE: &str = "successor";
+/// In a folder, and its copy among the notes.
+const SIGNING_KEY: &str = "signing.key";
 const RESIDENTS_NOTE_SEED: u32 = u32::from_le_bytes(*b"res1");
 
 /// Reads the count that is recorded for a database.
@@ -43,7 +44,6 @@ pub struct Folder {
     path: PathBuf,
     /// Outside the folder, where each `.count` file has a twin.
     age_notes: Option<PathBuf>,
-    boot_note: Arc<BootNote>,
 }
 
 impl Folder {
@@ -51,8 +51,7 @@ impl Folder {
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         files::create_private_folder(path)?;
         files::create_private_folder(&path.join("rooms"))?;
-        let boot_note = BootNote::new(path)?.into();
-        let folder = Self { path: path.into(), age_notes: None, boot_note };
+        let folder = Self { path: path.into(), age_notes: None };
         files::create_private_folder(&folder.place_of_notes()).map(|()| folder)
     }
 
@@ -155,12 +154,7 @@ impl Folder {
 
     /// Where a copy of the folder's own signing key outlasts it.
     pub fn noted_signing_key(&self) -> Option<PathBuf> {
-        Some(self.age_notes.as_ref()?.join("signing.key"))
-    }
-
-    /// Where the folder's age is noted in the machine's memory.
-    pub fn boot_note(&self) -> &Arc<BootNote> {
-        &self.boot_note
+        Some(self.age_notes.as_ref()?.join(SIGNING_KEY))
     }
 
     /// Whether the folder's age is noted outside it.
@@ -232,7 +226,7 @@ impl Folder {
 
     /// The signing key, unless the settings name another file.
     pub fn signing_key(&self) -> PathBuf {
-        self.path.join("signing.key")
+        self.path.join(SIGNING_KEY)
     }
 
     /// The database of the server's own records.
@@ -341,7 +335,16 @@ pub(crate) fn owner_of(notes: &Path) -> Option<(String, PathBuf)> {
 /// The notes of the copy that has taken the place of the folder with these.
 pub(crate) fn successor_of(notes: &Path) -> Option<PathBuf> {
     let noted = fs::read_to_string(notes.join(SUCCESSOR_NOTE)).ok().map(Into::into);
-    signposts::successor_of(notes).or(noted)
+    signposts::successor_of(notes).filter(|it| have_one_key(notes, it)).or(noted)
+}
+
+/// Whether two folders hold the same signing key. Unrelated servers share the place of [`signposts`], and may share a name.
+pub(crate) fn have_one_key(notes: &Path, others: &Path) -> bool {
+    let key_of = |notes: &Path| {
+        let in_folder = || fs::read(owner_of(notes)?.1.join(SIGNING_KEY)).ok();
+        fs::read(notes.join(SIGNING_KEY)).ok().or_else(in_folder)
+    };
+    key_of(notes).is_some_and(|key| key_of(others) == Some(key))
 }
 
 /// Copies from `others` what `notes` lack, and all about each database that has a higher count there.
@@ -375,6 +378,6 @@ pub(crate) fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     files::sync_folder_of(path)
 }
 
-pub(crate) fn short_hash(text: &str) -> String {
+fn short_hash(text: &str) -> String {
     Sha256::digest(text)[..16].iter().map(|it| format!("{it:02x}")).collect()
 }

@@ -8,7 +8,6 @@
 //! reads a file of events into a room.
 
 mod age;
-mod boot_note;
 mod checksum;
 mod commit_count;
 pub mod copied;
@@ -41,8 +40,6 @@ mod store;
 mod syncing;
 pub mod transactions;
 
-pub use age::begin_boot_note;
-pub use boot_note::BootNote;
 pub use checksum::is_damage;
 pub use copies_of_folder::outdate_other_copies;
 pub use database::Database;

@@ -1,7 +1,8 @@
 //! Links in the user's own state folder, by which one data folder finds the notes of another.
 //!
 //! On default settings each folder has its notes beside it, so two on different disks share no other place. A link says
-//! nothing by itself: it counts only while the notes that it leads to are there. One that is missing only fails to tell.
+//! nothing by itself: it counts only while the notes that it leads to are there, and are of a folder
+//! with the same signing key. One that is missing only fails to tell.
 
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};

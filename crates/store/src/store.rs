@@ -55,7 +55,6 @@ impl Store {
         }
         let mut database = open_or_repair(&folder)?;
         let format = format::check(&mut database, server_name)?;
-        crate::age::take_boot_note(&folder, &mut database)?;
         crate::copies_of_folder::take_in_their_notes(&folder, &mut database)?;
         let is_restored = folder.restored_marker().exists();
         if is_restored {

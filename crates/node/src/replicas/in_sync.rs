@@ -47,10 +47,6 @@ impl StoredInSync {
         let stored = row.as_ref().map(|it| it.absence.clone());
         let silence = Duration::from_millis(settings.limits.replica_silence_ms);
         let mut machine = InSync::new(now().time, &names, settings.copies, silence, stored.clone());
-        if context.folder.boot_note().is_folder_as_left() && context.losses.outstanding().is_empty()
-        {
-            machine.note_intact_disk();
-        }
         if row.is_some_and(|it| it.among != BTreeSet::from_iter(names)) {
             machine.note_loss();
         }

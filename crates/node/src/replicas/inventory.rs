@@ -15,7 +15,7 @@ use roomstate_protocol::readiness::{Need, Outcome};
 use roomstate_protocol::replicas::in_sync::{InSync, View};
 use roomstate_protocol::replicas::{DiskGeneration, InventoryAction, InventoryInput};
 use roomstate_protocol::{Time, Timers};
-use roomstate_store::{Cause, Loss, begin_boot_note};
+use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -63,9 +63,6 @@ struct Page {
     version: u64,
     /// Whether the answering server's own list is known to be complete.
     is_complete: bool,
-    /// For a replica, whether the answering server [has an intact disk](Replicas::has_intact_disk).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_intact_disk: bool,
     /// For a replica, whether the answering server has lost something that no replica has given back.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_lost: bool,
@@ -109,7 +106,6 @@ pub(super) struct Driver {
     has_agreed: bool,
     /// Whether the note outside the folder names all replicas or none, if this run has decided that.
     are_noted: Option<bool>,
-    has_boot_note: bool,
     new_runs: watch::Receiver<()>,
 }
 
@@ -119,7 +115,6 @@ impl Driver {
             has_given_up: false,
             has_agreed: false,
             are_noted: None,
-            has_boot_note: false,
             new_runs: replicas.0.syncing.runs.watch(),
             replicas,
             requests: JoinSet::new(),
@@ -141,14 +136,11 @@ impl Driver {
                     let mark = move || marking.host().mark_rooms(are_given_up);
                     let Ok(()) = errors::blocking_job(mark).await else { return };
                     self.agree().await;
-                    self.begin_boot_note(true).await;
                 }
                 self.act(action);
             }
             self.end_losses().await;
             self.note_replicas().await;
-            let are_heard = *replicas.0.are_heard.borrow();
-            self.begin_boot_note(are_heard).await;
             let timeout = replicas.0.inventory.lock().poll_timeout();
             tokio::select! {
                 Some(Ok((name, result))) = self.requests.join_next() => {
@@ -203,21 +195,6 @@ impl Driver {
         if !is_open && self.are_noted.replace(know_all) != Some(know_all) {
             let names = if know_all { context.settings.replica_names() } else { Vec::new() };
             let _ = crate::blocking::spawn(move || context.folder.note_replicas(&names)).await;
-        }
-    }
-
-    /// Lets the next run tell that its disk is intact, once this one's is. Only with a spare replica does that matter.
-    async fn begin_boot_note(&mut self, are_heard: bool) {
-        let replicas = &self.replicas;
-        if !self.has_boot_note
-            && replicas.all().len() > 1
-            && (replicas.has_intact_disk() || are_heard && replicas.lacks_nothing())
-        {
-            self.has_boot_note = true;
-            let (context, run) = (&replicas.0.context, replicas.0.syncing.runs.own);
-            let folder = context.folder.clone();
-            // A failure stops the server.
-            let _ = context.records.run(move |it| begin_boot_note(&folder, it, run)).await;
         }
     }
 
@@ -362,7 +339,7 @@ pub(super) async fn ask_if_complete(
 
 impl Page {
     fn require_complete(&self) -> Result<(), ClientError> {
-        match self.is_complete || self.has_intact_disk {
+        match self.is_complete {
             true => Ok(()),
             false => Err(ClientError::BadResponse("it is catching up itself".into())),
         }
@@ -566,7 +543,6 @@ async fn serve_rooms(
         replicas.0.context.parked().map(|it| it.additions()).hash(&mut hasher);
         page.version = hasher.finish();
         page.has_lost = replicas.0.context.losses.may_lack_anything();
-        page.has_intact_disk = replicas.has_intact_disk();
         page.own_loss = generations.own_loss_for(&origin).await?;
         let theirs = view.and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
         page.view = Some(take_view(&replicas, |it, now| it.answer(now, &origin, &theirs)).await?);

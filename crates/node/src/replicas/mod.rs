@@ -283,13 +283,6 @@ impl Replicas {
         *self.0.are_heard.borrow() && losses.iter().all(|it| it.room_id.is_some())
     }
 
-    /// Whether no room is behind, and no loss is outstanding. The rooms come first, because loading one can bring a loss to light.
-    fn lacks_nothing(&self) -> bool {
-        let rooms = self.0.rooms.all();
-        rooms.iter().all(|it| it.summary().standing != Standing::Behind && !it.is_closed())
-            && self.0.context.losses.outstanding().is_empty()
-    }
-
     /// Whether a membership may be older than what this server has shown of it. Replicas can tell
     /// of such a loss, but only the membership's own feed makes it good.
     pub fn may_have_old_memberships(&self) -> bool {

@@ -21,14 +21,6 @@ impl Replicas {
         self.0.in_sync.peek(|it| it.may_lack_events(now().time))
     }
 
-    /// Whether this server has all that was acknowledged with its help, even if it has yet to hear its replicas.
-    pub(super) fn has_intact_disk(&self) -> bool {
-        let context = &self.0.context;
-        context.folder.boot_note().is_folder_as_left()
-            && context.losses.outstanding().is_empty()
-            && context.loss_of_rooms().is_none()
-    }
-
     /// Succeeds once this server has all that any replica had acknowledged before the call.
     pub async fn catch_up(&self) -> Result<(), JobError> {
         let began = now().time;

@@ -10,6 +10,7 @@ use roomstate_protocol::replicas::in_sync::HandOver;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Replicas, inventory};
+use crate::Standing;
 
 /// How often each replica is asked within `limits.replica_silence_ms`.
 const ASKED_PER_SILENCE: u32 = 10;
@@ -21,7 +22,7 @@ pub(super) async fn keep_watching(replicas: Replicas) {
     while replicas.all().len() > 1 {
         tokio::time::sleep(silence / ASKED_PER_SILENCE).await;
         let look = shared.in_sync.step(|machine, _| {
-            if *shared.are_heard.borrow() && replicas.lacks_nothing() {
+            if has_caught_up(&replicas) {
                 machine.note_ready();
             }
             machine.hand_over()
@@ -37,6 +38,18 @@ pub(super) async fn keep_watching(replicas: Replicas) {
             .into_iter()
             .for_each(|it| replicas.tell(InventoryInput::UnknownRoom(it.name)));
     }
+}
+
+/// The rooms come first, because loading one can bring a loss to light.
+fn has_caught_up(replicas: &Replicas) -> bool {
+    let shared = &*replicas.0;
+    *shared.are_heard.borrow()
+        && shared
+            .rooms
+            .all()
+            .iter()
+            .all(|it| it.summary().standing != Standing::Behind && !it.is_closed())
+        && shared.context.losses.outstanding().is_empty()
 }
 
 async fn hand_over(replicas: Replicas, order: HandOver) {

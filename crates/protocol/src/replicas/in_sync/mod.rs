@@ -160,11 +160,6 @@ impl InSync {
         self.is_ready = true;
     }
 
-    /// Rule 8: notes that the disk is just as the last run has left it, so that it has forgotten no fence.
-    pub fn note_intact_disk(&mut self) {
-        self.has_heard_all = true;
-    }
-
     /// Rule 5: notes that the server has a known loss.
     pub fn note_loss(&mut self) {
         self.is_ready = false;
@@ -226,7 +221,7 @@ impl InSync {
         self.returned_at.is_some() || self.is_alone(now)
     }
 
-    /// Rule 9: whether some replicas may have acknowledged events among themselves, which this server has not taken since.
+    /// Rule 8: whether some replicas may have acknowledged events among themselves, which this server has not taken since.
     pub fn may_lack_events(&self, now: Time) -> bool {
         self.reunited_at.is_some() || self.is_apart(now)
     }

@@ -81,8 +81,6 @@ struct World {
     now: Now,
     copies: usize,
     omission: Option<Omission>,
-    /// Whether a server can tell that its disk is intact, as it can until its machine reboots.
-    knows_intact_disks: bool,
     names: Vec<ServerName>,
     servers: Vec<Server>,
     exchanges: Vec<Exchange>,
@@ -101,7 +99,6 @@ impl World {
             now: Now::default(),
             copies,
             omission,
-            knows_intact_disks: false,
             names: (0..size).map(|it| it.to_string().into()).collect(),
             servers: (0..size).map(|_| Server::default()).collect(),
             exchanges: Vec::new(),
@@ -163,9 +160,6 @@ impl World {
         let mut in_sync = InSync::new(self.now.time, &others, self.copies, SILENCE, stored);
         if need == Need::Loss {
             in_sync.note_loss();
-        }
-        if self.knows_intact_disks && !self.servers[at].is_lost {
-            in_sync.note_intact_disk();
         }
         let random = Random::from_rng(&mut self.random);
         self.servers[at].process = Some(Process {
@@ -380,17 +374,6 @@ fn no_acknowledged_event_is_less_safe_than_its_copies_say() {
         }
         println!("{size} servers, {copies} copies: {excused_restarts} restarts without a replica");
         assert_eq!(excused_restarts > 0, size > copies + 1);
-    }
-}
-
-#[test]
-fn nor_is_it_if_a_restart_on_an_intact_disk_counts_as_a_pause() {
-    for (size, copies, seeds) in [(3, 1, SEEDS / 2), (4, 1, 500), (4, 2, 500)] {
-        for seed in 0..seeds {
-            let mut world =
-                World { knows_intact_disks: true, ..World::new(seed, size, copies, None) };
-            assert_eq!(world.play(), Ok(()), "seed {seed}, {size} servers, {copies} copies");
-        }
     }
 }
 
