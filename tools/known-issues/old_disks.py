@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from lib.federation import API, escape, in_room, require_alike, start_all
+from lib.federation import API, RoomFiles, escape, in_room, require_alike, start_all
 from lib.hostile import (
     MATRIX,
     Hostile,
@@ -15,10 +15,13 @@ from lib.hostile import (
 )
 from lib.members import Front, Links
 from lib.operating import Operated, Upgraded, replicas
+from lib.replicas import until_out
 from lib.scenarios import (
     CONTROL,
     FOLDER,
+    execute,
     must_hold,
+    program,
     require,
     run,
     set_up,
@@ -74,6 +77,57 @@ def survivor_does_not_catch_up_with_an_old_disk():
         require(is_right, f"an acknowledged ban gets {reply.status}, the present {a.state(room).status}, "
                           f"and a backup and an export {[it.status for it in copies]}")
     throughout(12, check)
+
+
+@must_hold
+def replica_s_former_machine_passes_for_no_intact_disk():
+    """While A is cut off and out, the replica B is moved to a new machine, where it and C acknowledge a ban. Both fail, and B is started
+    on its former machine. A must not deny the ban. In the control B is started on the new one."""
+    links, group = Links(), [on_defaults(it) for it in replicas("ABC", flags=SILENCE)]
+    a, b, c = group
+
+    def start_b_on(data, state):
+        b.use_folder(data)
+        (FOLDER / state).mkdir(exist_ok=True)
+        b.launch_until_alive("env", f"XDG_STATE_HOME={FOLDER / state}", f"RUNTIME_DIRECTORY={FOLDER / state}")
+    with set_up():
+        links.attach(*group)
+        former, new = b.data, FOLDER / "new-data"
+        start_b_on(former, "former-state"), start_all([a, c]), b.require_ready()
+        c.set_membership(room := c.create(), guest := f"@guest:{c.name}", "join")
+        require_alike(group, room)
+        links.cut_off(a)
+        until_out(a, [b, c])
+        require(within(30, lambda: a.call("/ready").status == 503), "A does not notice the cut")
+        time.sleep(4)  # for B's disk to be idle, so that C can tell as little as possible
+        b.stop()
+        shutil.copytree(former, new, symlinks=True)
+        # Another machine does not see these notes.
+        hidden = former.parent.rename(FOLDER / "elsewhere")
+        start_b_on(new, "new-state")
+        ban = c.send(room, "m.room.member", {"membership": "ban"}, 60, state_key=guest)
+        c.kill(), b.kill()
+        hidden.rename(former.parent)
+        links.heal()
+        start_b_on(*((new, "new-state") if CONTROL else (former, "former-state")))
+    within(30, lambda: a.state(room).status == 200)
+    require((reply := a.event(room, ban)).status in (200, 503), f"an acknowledged ban gets {reply}")
+
+
+@must_hold
+def second_import_of_a_room_outdates_no_other_server():
+    """One room is imported into two folders in different places, which are served in turn under one name, each with a key of its own.
+    The first must still serve. In the control the second has another name."""
+    first, second = on_defaults(Operated("A")), on_defaults(Operated("B"))
+    with set_up():
+        files = RoomFiles.generated("0.001")
+        CONTROL or second.set_flag("--name", first.name)
+        for server in first, second:
+            done = execute(program("roomstate"), "import", files.events, "--keys", files.keys, "--data", server.data)
+            require(done.returncode == 0, "the import fails")
+            server.start().stop()
+    first.launch()
+    first.require_ready(20)
 
 
 @must_hold
@@ -274,5 +328,7 @@ run([old_import_waits_for_a_parked_event,
      deletion_outlasts_a_snapshot_from_before_the_upgrade,
      room_outlasts_a_snapshot_from_before_the_upgrade,
      unaware_notary_revives_no_retired_key,
+     replica_s_former_machine_passes_for_no_intact_disk,
+     second_import_of_a_room_outdates_no_other_server,
      folder_from_before_a_move_is_old_on_default_settings,
      original_of_a_copy_is_old_if_the_copy_is_upgraded], seconds=200)
