@@ -12,7 +12,7 @@
 So a join was excused while a user who had invited it since was still joined, and a tester showed that an honest server was shut out when that inviter left.
 It was undone with [the rule that it rested on](late-events-let-a-banned-server-read-on.md#what-was-tried).
 
-**Test.** The two scenarios with a withheld join in `tools/known-issues/resets.py`. `reading::a_change_of_profile_beside_a_kick_and_a_new_invite_counts` has the honest case.
+**Test.** `kick-outlasts-a-withheld-join` and its sibling in `tools/known-issues/resets.py`. `reading::a_change_of_profile_beside_a_kick_and_a_new_invite_counts` has the honest case.
 
 **Cost.** An old state may be recalled, once for each such join and removal.
 

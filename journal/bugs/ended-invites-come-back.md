@@ -28,6 +28,9 @@ So one question can cost a member 16 requests in a row, and a distant resident m
 This file first said that there is nobody else to believe. A model that reviewed the claim pointed to the operator's witnesses. They are now asked if the inviter does not answer or cannot tell, and `threshold` of them decide.
 The old answer was `true` also for an invite that the room lacks, which from a witness that is behind would hide one that stands. So the question has a second form, which tells the two apart, and an earlier version's answer does not count.
 
+At first the witnesses could also say that an invite is in force. A tester of this fix cut one off, and its old view brought back an invite that the inviter had disowned. Now only an end counts,
+and neither silence nor an inviter that cannot tell undoes the last answer, in `/sync` or in the list (`witness-that-is-cut-off-brings-no-ended-invite-back`).
+
 The scenario is `witnesses-tell-of-a-silent-inviter-s-ended-invite`. The list waits up to 2 seconds more, and the witnesses learn the room and the user of such an invite.
 
 ## What cannot be known

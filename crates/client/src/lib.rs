@@ -34,7 +34,7 @@ use ruma::api::auth_scheme::extract_bearer_or_query_token;
 
 use self::api::Api;
 pub use self::api::Parts;
-pub use self::host::Host;
+pub use self::host::{Admission, Host, NamesPast};
 pub use self::names::Naming;
 pub use self::routes::QUERY_PATHS;
 pub use self::wire::allow_browsers;

@@ -2,6 +2,9 @@
 //!
 //! After an accepted loss, nothing here says which names were taken. Rooms do. So such an account is
 //! locked once one of its rooms shows that the name is older than it. The operator can give the name back to its owner.
+//!
+//! An older invite locks nothing, since anybody can invite any name, under any date. It only opens no room.
+//! Nor does the membership of a space, unless that space has shown the name to be the account's own.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +15,17 @@ use roomstate_users::Reader;
 
 use crate::accounts::{Probation, hash};
 use crate::api::Api;
+use crate::host::Admission;
+
+/// Why a room has not shown that a name is its account's own.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    Unanswered,
+    /// The user has yet to answer an invite that is older than the account.
+    OlderInvite,
+    /// The user's latest stay may rest on what a lost account was given.
+    Stay,
+}
 
 /// That of an account which is made now with the common token, if any loss has ever been accepted.
 pub(crate) fn probation_of_new_account(api: &Api) -> Option<Probation> {
@@ -32,36 +46,78 @@ pub(crate) async fn require_own_name(api: &Api, user: &str) -> Result<(), Matrix
     // Nobody may answer any more about a room that this server is out of. That must not hold up the others.
     let rooms =
         || api.users.readable_rooms(user).into_iter().filter(|it| api.users.holds(it)).collect();
-    require_own_name_in(api, user, rooms).await
+    doubts_about(api, user, rooms).await.map(drop)
 }
 
-/// The same for certain rooms.
-pub(crate) async fn require_own_name_in(
-    api: &Api,
-    user: &str,
-    rooms: impl FnOnce() -> Vec<RoomId>,
-) -> Result<(), MatrixError> {
-    undecided_among(api, user, rooms).await.map(drop)
-}
-
-/// The same, and returns the rooms that cannot tell. Nothing of those may be shown.
+/// The same for certain rooms. Returns those of which nothing may be shown.
 pub(crate) async fn undecided_among(
     api: &Api,
     user: &str,
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<Vec<RoomId>, MatrixError> {
-    let (probation, mut undecided) =
+    let doubts = doubts_about(api, user, rooms).await?.into_iter();
+    Ok(doubts.filter(|it| it.1 != Doubt::OlderInvite).map(|it| it.0).collect())
+}
+
+/// Refuses a join that would answer an invite from before its account.
+pub(crate) async fn require_no_older_invite(
+    api: &Api,
+    user: &str,
+    room_id: &RoomId,
+) -> Result<(), MatrixError> {
+    let doubts = doubts_about(api, user, || vec![room_id.clone()]).await?;
+    refuse_for(&doubts, Doubt::OlderInvite)
+}
+
+/// Refuses to write into a room in which the user's stay is in doubt. Of another server's room, this one learns that only by the join.
+pub(crate) async fn require_own_stay(
+    api: &Api,
+    user: &str,
+    room_id: &RoomId,
+) -> Result<(), MatrixError> {
+    require_own_name(api, user).await?;
+    let held = || Vec::from_iter(api.users.holds(room_id).then(|| room_id.clone()));
+    require_own_stay_in(api, user, held).await
+}
+
+/// The same for certain rooms alone.
+pub(crate) async fn require_own_stay_in(
+    api: &Api,
+    user: &str,
+    rooms: impl FnOnce() -> Vec<RoomId>,
+) -> Result<(), MatrixError> {
+    refuse_for(&doubts_about(api, user, rooms).await?, Doubt::Stay)
+}
+
+/// Asks some rooms, unless they have cleared the account. A room does so once, and only after a join.
+async fn doubts_about(
+    api: &Api,
+    user: &str,
+    rooms: impl FnOnce() -> Vec<RoomId>,
+) -> Result<Vec<(RoomId, Doubt)>, MatrixError> {
+    let (probation, mut doubts) =
         (api.accounts.table.read(|it| it.get(user)?.probation.clone()), Vec::new());
     let Some(Probation { registered_ts, cleared, is_locked }) = probation else {
-        return Ok(undecided);
+        return Ok(doubts);
     };
     refuse_if(is_locked)?;
     for room_id in rooms().into_iter().filter(|it| !cleared.contains(it)) {
-        let search = api.host.has_acted_before(room_id.clone(), user.into(), registered_ts);
-        let Some(is_older) = search.await? else {
-            undecided.push(room_id);
+        let Some(past) = api.host.past_of(room_id.clone(), user.into(), registered_ts).await?
+        else {
+            doubts.push((room_id, Doubt::Unanswered));
             continue;
         };
+        let is_in_doubt = match &past.admission {
+            Some(Admission::OlderInvite) => true,
+            Some(Admission::Restricted(spaces)) => !spaces.iter().any(|it| cleared.contains(it)),
+            Some(Admission::Other) | None => false,
+        };
+        let is_older = past.has_acted;
+        if !is_older && (is_in_doubt || past.is_invited || past.admission.is_none()) {
+            doubts.extend(past.is_invited.then(|| (room_id.clone(), Doubt::OlderInvite)));
+            doubts.extend(is_in_doubt.then_some((room_id, Doubt::Stay)));
+            continue;
+        }
         let note = move |it: &mut Probation| match is_older {
             true => it.is_locked = true,
             false => _ = it.cleared.insert(room_id),
@@ -69,17 +125,26 @@ pub(crate) async fn undecided_among(
         api.accounts.edit(user, move |account| _ = account.probation.as_mut().map(note)).await?;
         refuse_if(is_older)?;
     }
-    Ok(undecided)
+    Ok(doubts)
 }
 
 /// A user's way into a room, once that has shown the name to be no older than the account.
 pub(crate) async fn reader(api: &Api, user: &str, room_id: &RoomId) -> Result<Reader, MatrixError> {
     api.limits.reads.take(user, 1)?;
     let reader = api.users.reader(user, room_id).await?;
-    match undecided_among(api, user, || vec![room_id.clone()]).await?[..] {
-        [] => Ok(reader),
-        _ => Err(errors::unavailable(
+    let doubts = doubts_about(api, user, || vec![room_id.clone()]).await?;
+    refuse_for(&doubts, Doubt::Unanswered).and(refuse_for(&doubts, Doubt::Stay)).map(|()| reader)
+}
+
+fn refuse_for(doubts: &[(RoomId, Doubt)], doubt: Doubt) -> Result<(), MatrixError> {
+    match doubt {
+        _ if doubts.iter().all(|it| it.1 != doubt) => Ok(()),
+        Doubt::Unanswered => Err(errors::unavailable(
             "no server of that room has shown whether your name is older than your account",
+        )),
+        Doubt::OlderInvite | Doubt::Stay => Err(MatrixError::forbidden(
+            "the invite or the space that lets you into that room may be that of an account which the server \
+             has lost. Leave the room, and ask for a new invite",
         )),
     }
 }

@@ -14,7 +14,7 @@ use roomstate_protocol::{Backoff, Timers};
 use crate::accounts::Account;
 use crate::api::Api;
 use crate::drafts::own_join;
-use crate::lost_names::require_own_name_in;
+use crate::lost_names::require_own_stay_in;
 
 const ROOMS_AT_ONCE: usize = 8;
 const USERS_AT_ONCE: usize = 8;
@@ -142,7 +142,7 @@ async fn send(api: &Api, user: &str, rooms: Vec<RoomId>) {
         is_owed(api, user, &room_id).then_some(())?;
         let name = api.accounts.display_name(user);
         let profile = Draft { condition: Condition::WhileJoined, ..own_join(api, user, None) };
-        let sent = match require_own_name_in(api, user, || vec![room_id.clone()]).await {
+        let sent = match require_own_stay_in(api, user, || vec![room_id.clone()]).await {
             Ok(()) => api.host.send(room_id.clone(), profile, None).await.map(drop),
             refused => refused,
         };

@@ -68,9 +68,9 @@ class Person:
     def __str__(self):
         return self.name
 
-    def try_to_register(self):
+    def try_to_register(self, token=None):
         session = {"session": f"the-session-of-{self.name}"}
-        reply = self.ask("POST", "register", {"auth": session | {"type": "m.login.registration_token", "token": TOKEN}})
+        reply = self.ask("POST", "register", {"auth": session | {"type": "m.login.registration_token", "token": token or TOKEN}})
         if reply.status == 401:
             reply = self.ask("POST", "register", {"auth": session | {"type": "m.login.dummy"}, "username": self.name, "password": "secret"})
         self.token = reply.json["access_token"] if reply.status == 200 else self.token

@@ -113,7 +113,7 @@ fn stopped_node() -> Node {
     for key in SERVERS.map(key) {
         keys.insert(key.server(), key.key_id(), key.verifying_key());
     }
-    Node::new().with_keys(&keys)
+    crate::clients::with_clients(Node::new()).with_keys(&keys)
 }
 
 fn stopped_after_importing(events: &[u8]) -> Node {

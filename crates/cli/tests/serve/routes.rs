@@ -12,7 +12,7 @@ use roomstate_lab::loopback::Embedded;
 use serde_json::{Value, json};
 
 use crate::catching_up::take_snapshot;
-use crate::harness::Node;
+use crate::harness::{Node, eventually};
 use crate::scene::{MEMBER, Player, Scene};
 use crate::strangers::Stranger;
 
@@ -31,6 +31,7 @@ enum Audience {
     Others,
 }
 
+#[derive(Clone)]
 enum Method {
     Get(String),
     Post(Value),
@@ -186,6 +187,41 @@ fn request(
         Method::PostBytes(body) => client.post(node, path).bytes(body),
         Method::Put(body) => client.put(node, path).json(&body),
     }
+}
+
+/// What each route gives a player who asks about a `message`, and about the state at the room's `last` event.
+pub fn answers_about(
+    scene: &Scene,
+    player: &Player,
+    message: EventId,
+    [create, last]: [&Pdu; 2],
+) -> Vec<(String, Vec<u8>)> {
+    let subject = Subject { hidden: message, message, last: last.clone(), create: create.id() };
+    let event = format!("{V1}/event/{}", escape(&message.to_string()));
+    let mut all = requests(&subject, player.server.client.signing_key());
+    all.push((event, Method::Get(String::new()), Audience::Room));
+    let answer = |(route, method, _): (String, Method, _)| {
+        let ask = async || {
+            let mut response =
+                request(scene, player, &subject, &route, method.clone()).send().await?;
+            // A feed has no end. Its first frame has the room's events.
+            match route.ends_with("/feed") {
+                true => Ok(response.chunk().await?.unwrap_or_default()),
+                false => response.bytes().await,
+            }
+        };
+        let mut bytes = Vec::new();
+        eventually(|| match player.server.runtime.block_on(ask()) {
+            Err(ClientError::Refused(error)) if error.status == 429 => false,
+            answer => {
+                bytes = answer.map_or_else(|error| format!("{error:?}").into_bytes(), Into::into);
+                true
+            }
+        });
+        (route, bytes)
+    };
+    // The false statement of a dispute would convict the player.
+    all.into_iter().filter(|it| !it.0.ends_with("/dispute")).map(answer).collect()
 }
 
 fn set_own_membership(scene: &Scene, player: &Player, membership: &str) {

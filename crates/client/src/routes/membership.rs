@@ -21,7 +21,7 @@ use crate::accounts::Session;
 use crate::api::Api;
 use crate::drafts::{member_draft, own_join};
 use crate::wire::{Answer, Call, done, reply_json};
-use crate::{inviting, places};
+use crate::{inviting, lost_names, places};
 
 /// A join can cost this server a room's whole history, so it counts as this many sends.
 const SENDS_FOR_A_REMOTE_JOIN: usize = 20;
@@ -66,8 +66,9 @@ async fn join_through(
     reason: Option<String>,
 ) -> Answer {
     let is_held = api.users.holds(&room_id);
-    let held = || Vec::from_iter(is_held.then(|| room_id.clone()));
-    crate::lost_names::require_own_name_in(api, user, held).await?;
+    if is_held {
+        lost_names::require_no_older_invite(api, user, &room_id).await?;
+    }
     api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
     let place =
         if is_held { None } else { Some(places::reserve(api, user, Some(&room_id)).await?) };
@@ -90,21 +91,31 @@ pub(super) async fn leave(
     request: leave_room::v3::Request,
 ) -> Answer {
     let room_id = RoomId::from(request.room_id.as_str());
+    let draft = member_draft(&api, [&user, &user], json!({"membership": "leave"}), request.reason);
+    let draft = Draft { condition: Condition::Leave, ..draft };
+    let try_leave = async |is_decline| {
+        api.limits.sends.take(&user, 1)?;
+        lost_names::require_own_name(&api, &user).await?;
+        match api.host.leave(room_id.clone(), draft.clone(), is_decline).await {
+            Err(error)
+                if error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
+                    || error.status == StatusCode::INTERNAL_SERVER_ERROR =>
+            {
+                Err(error)
+            }
+            left => Ok::<_, MatrixError>(left),
+        }
+    };
+    if api.host.awaits_history(room_id.clone(), user.clone()).await? {
+        drop(try_leave(false).await?);
+        // The history may have come meanwhile.
+        if api.membership(&user, &room_id).await? == Membership::Leave {
+            return done();
+        }
+    }
     let known = api.users.room_of(&user, &room_id).await?;
     let invite = known.ok_or_else(roomstate_users::not_in_room)?.invite();
-    api.limits.sends.take(&user, 1)?;
-    crate::lost_names::require_own_name(&api, &user).await?;
-    let draft = member_draft(&api, [&user, &user], json!({"membership": "leave"}), request.reason);
-    let left = api
-        .host
-        .leave(room_id.clone(), Draft { condition: Condition::Leave, ..draft }, invite.is_some())
-        .await;
-    if let Err(error) = &left
-        && (error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
-            || error.status == StatusCode::INTERNAL_SERVER_ERROR)
-    {
-        return Err(error.clone());
-    }
+    let left = try_leave(invite.is_some()).await?;
     let now = api.users.room_of(&user, &room_id).await?.map(|it| (it.invite(), it.membership()));
     match now {
         // An inviter that is out of reach, or that refuses, cannot keep the user invited.

@@ -13,7 +13,7 @@ use super::aliases::check_canonical;
 use crate::accounts::Session;
 use crate::api::Api;
 use crate::events::{MAX_CONTENT_DEPTH, MEMBER, REDACTION, is_too_deep};
-use crate::lost_names::{reader, require_own_name};
+use crate::lost_names::{reader, require_own_stay};
 use crate::wire::{Answer, Call, reply_json};
 
 /// No event is larger. Those that are too large only with their other fields are refused when they are made.
@@ -78,7 +78,7 @@ pub(super) async fn send_state(
     draft: Draft,
 ) -> Result<EventId, MatrixError> {
     api.limits.sends.take(&draft.sender, 1)?;
-    require_own_name(api, &draft.sender).await?;
+    require_own_stay(api, &draft.sender, &room_id).await?;
     let event_id = api.host.send(room_id.clone(), draft, None).await?;
     api.users.settle(&room_id).await?;
     Ok(event_id)
@@ -103,7 +103,7 @@ async fn send_once(
             draft.condition = Condition::PowerToRedact;
         }
     }
-    require_own_name(api, &session.user).await?;
+    require_own_stay(api, &session.user, &room_id).await?;
     let txn_id = api.transactions.begin(session, (&room_id, &draft), endpoint, txn_id)?;
     reply_json(json!({"event_id": api.host.send(room_id, draft, Some(txn_id)).await?}))
 }

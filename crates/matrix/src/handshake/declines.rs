@@ -13,7 +13,9 @@ use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
 
 use super::{Handshake, Residents, approved, is_in};
-use crate::invites::{MAX_CONTENT_BYTES, age_of, close_invites, close_received_by, notices};
+use crate::invites::{
+    Invite, MAX_CONTENT_BYTES, age_of, close_invites, close_received_by, notices,
+};
 use crate::{Change, MEMBER, Matrix, membership_of};
 
 /// Beyond this many, the inviter that is owed most loses its oldest.
@@ -23,7 +25,7 @@ const MAX_DECLINES: usize = 1024;
 struct Decline {
     room_id: RoomId,
     user_id: String,
-    /// The invites, and the joins that were signed for them and never verified.
+    /// The invites, and the joins that were never verified.
     ends: Vec<EventId>,
     /// The inviter comes first.
     takers: Vec<ServerName>,
@@ -44,10 +46,12 @@ pub(crate) async fn close_and_owe(
     content: &str,
     failures: &[(ServerName, ClientError)],
 ) -> Result<(), MatrixError> {
-    let mut ends = Vec::from_iter(matrix.invites.of(room_id, user).iter().map(|it| it.event_id));
+    let invites = matrix.invites.of(room_id, user);
+    let mut ends = Vec::from_iter(invites.iter().map(|it| it.event_id));
     let held = own_entry(matrix, room_id, user).await.ok().flatten();
     ends.extend(held.filter(|it| membership_of(it).as_deref() == Some("invite")).map(|it| it.id()));
-    if ends.is_empty() || failures.iter().all(|it| is_final(&it.1)) {
+    ends.extend(matrix.joins.awaiting_history(room_id, user).await?.map(|it| it.0));
+    if ends.is_empty() || are_final(failures) && !invites.iter().any(Invite::is_young) {
         return close_invites(matrix, room_id, user).await;
     }
     ends.extend(matrix.joins.unverified_of(room_id, user).await?);
@@ -114,6 +118,8 @@ impl Decline {
         if let Some(progress) = self.obstacle(matrix).await? {
             return Ok(progress);
         }
+        // A refusal counts only once the inviter has had the time to put its invite into the room.
+        let is_settled = age_of(self.owed_since_ts) >= Timers::DEFAULT.matrix.matrix_invite;
         let mut residents = Residents::new(matrix, &self.takers);
         while let Some(resident) = residents.next_untried() {
             let handshake =
@@ -137,7 +143,7 @@ impl Decline {
                 Err(error) => residents.note_failure(resident, error),
             }
         }
-        let is_refused = residents.failures.iter().all(|it| is_final(&it.1));
+        let is_refused = is_settled && are_final(&residents.failures);
         Ok(if is_refused { Progress::Over } else { Progress::Owed })
     }
 
@@ -180,8 +186,10 @@ impl Decline {
     }
 }
 
-fn is_final(failure: &ClientError) -> bool {
-    matches!(failure, ClientError::Refused(it) if matches!(it.status.as_u16(), 400 | 403) || it.errcode == "M_NOT_FOUND")
+fn are_final(failures: &[(ServerName, ClientError)]) -> bool {
+    failures.iter().all(|(_, failure)| {
+        matches!(failure, ClientError::Refused(it) if matches!(it.status.as_u16(), 400 | 403) || it.errcode == "M_NOT_FOUND")
+    })
 }
 
 /// The one that makes room for another, if that is needed.

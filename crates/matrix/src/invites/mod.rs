@@ -158,6 +158,11 @@ impl Invite {
         (self.is_in_room, self.is_disowned, self.content) = (true, false, None);
     }
 
+    /// Whether its sender may have yet to put it into the room. It is shown as soon as we have signed it.
+    pub(crate) fn is_young(&self) -> bool {
+        age_of(self.received_ts) < Timers::DEFAULT.matrix.matrix_invite
+    }
+
     /// Whether two copies differ in nothing.
     pub fn is_like(&self, other: &Self) -> bool {
         serde_json::to_vec(self).ok() == serde_json::to_vec(other).ok()
@@ -346,6 +351,8 @@ pub fn preview_for(room: &mut LiveRoom, invite: &EventId) -> Result<Vec<Stripped
     room.require_redactions()?;
     let (event, before) = (room.held(invite)?, room.state_before(invite)?);
     let preview = super::membership::preview(room, before, Some(event.sender()))?;
+    // The rules need an invite whole, and its user does not.
+    let event = if room.redaction_reaching(&event).is_some() { event.redacted() } else { event };
     Ok(ending_with(&preview, &event))
 }
 
@@ -361,9 +368,10 @@ pub async fn preview_on_member(
         .chain([(crate::MEMBER, pdu.sender())]);
     let keys = Vec::from_iter(keys.map(|(kind, key)| (kind.into(), key.into())));
     let mut preview = member.proven_entries(&At::Event(invite), record.before.state, &keys).await?;
-    let erased = member.redactions_of(preview.clone()).await?;
+    let erased =
+        member.redactions_for_users([&preview[..], std::slice::from_ref(&pdu)].concat()).await?;
     preview.retain(|it| !erased.contains_key(&it.id()));
-    Ok(ending_with(&preview, &pdu))
+    Ok(ending_with(&preview, &if erased.contains_key(&invite) { pdu.redacted() } else { pdu }))
 }
 
 fn ending_with(preview: &[Pdu], event: &Pdu) -> Vec<Stripped> {
@@ -485,7 +493,11 @@ pub(super) async fn still_open(matrix: &Matrix) -> Vec<Invite> {
     let answers = standing::ask_others(matrix, unsure).await;
     let have_ended =
         BTreeMap::from_iter(answers.iter().map(|(it, has_ended)| (it.key(), *has_ended)));
-    invites.retain(|(invite, _)| have_ended.get(&invite.key()) != Some(&true));
+    // Silence brings back none that was said to have ended.
+    invites.retain(|(invite, standing)| {
+        let was_disowned = invite.is_disowned && may_ask && *standing != Standing::InForce;
+        !have_ended.get(&invite.key()).unwrap_or(&was_disowned)
+    });
     let date = async |(invite, standing): (Invite, Standing)| {
         let stands = have_ended.contains_key(&invite.key())
             || standing == Standing::InForce && standing::is_current(matrix, &invite.room_id).await;

@@ -4,11 +4,12 @@ use roomstate_event::json::Raw;
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, escape};
 use roomstate_node::author::Planner;
-use roomstate_node::{Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle};
+use roomstate_node::{Condition, Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle};
 use roomstate_protocol::Timers;
 
 use super::{Countersigned, InviteRequest, close_answered, notices};
 use crate::answers::{all_failed, countersigned};
+use crate::outbox::send_transaction;
 use crate::{MEMBER, Matrix};
 
 /// Makes an invite of another server's user, and saves it once that server has signed it too.
@@ -75,6 +76,21 @@ pub(crate) async fn deliver(
         countersigned(matrix, invited, event, Some(&answer.event)).await
     };
     delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))
+}
+
+/// Whether a request that `began_ts` has been answered with an earlier invite, which its server may pass over.
+/// A Synapse does, even if it has closed that invite after a decline that reached nobody.
+pub async fn may_be_passed_over(
+    matrix: &Matrix,
+    draft: &Draft,
+    event: &Pdu,
+    began_ts: i64,
+) -> bool {
+    let is_repeat = draft.condition == Condition::RulesAlone && event.origin_server_ts() < began_ts;
+    let Some(invited) = invited_server(draft, matrix.name()).filter(|_| is_repeat) else {
+        return false;
+    };
+    !send_transaction(matrix, invited, Vec::new()).await.is_ok_and(|it| it.roomstate)
 }
 
 /// The other server whose user a draft invites.

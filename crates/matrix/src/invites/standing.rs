@@ -118,10 +118,8 @@ pub(super) async fn ask_others(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(In
     };
     let asking = Vec::from_iter(by_inviter(&invites).map(ask_inviter));
     let mut replies = in_time(asking, ASKED_AT_ONCE).await;
-    let is_untold = |it: &&Invite| {
-        replies.get(&it.key()).is_none_or(|it| *it == Reply::Standing(Standing::Unknown))
-    };
-    let untold = by_inviter(invites.iter().filter(is_untold));
+    replies.retain(|_, it| *it != Reply::Standing(Standing::Unknown));
+    let untold = by_inviter(invites.iter().filter(|it| !replies.contains_key(&it.key())));
     let asking = Vec::from_iter(untold.map(|it| ask_witnesses(matrix, it)));
     replies.extend(in_time(asking, ASKED_OF_WITNESSES_AT_ONCE).await);
     let told = |it: Invite| replies.get(&it.key()).map(|reply| (it, reply.is_over()));
@@ -153,8 +151,8 @@ async fn in_time(
         .collect()
 }
 
-/// Those of one room's invites that enough of the operator's witnesses have seen end, or hold to be in force.
-/// A witness that merely lacks one may be behind.
+/// Those of one room's invites that enough of the operator's witnesses have seen end.
+/// A witness that lacks one, or still has it in force, may be behind.
 async fn ask_witnesses(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Key, Reply)> {
     let witnesses = &matrix.rooms.context().settings.witnesses;
     let Ok(Some(policy)) = witnesses.policy() else { return Vec::new() };
@@ -168,11 +166,9 @@ async fn ask_witnesses(matrix: &Matrix, invites: Vec<Invite>) -> Vec<(Key, Reply
     {
         heard.extend(answer.ok());
         let verdict = |(index, invite): (usize, &Invite)| {
-            let is_agreed = |reply: &Reply| {
-                heard.iter().filter(|it| it.get(index) == Some(reply)).count() >= policy.threshold()
-            };
-            let verdicts = [Standing::InForce, Standing::Ended].map(Reply::Standing);
-            Some((invite.key(), verdicts.into_iter().find(is_agreed)?))
+            let ended = Reply::Standing(Standing::Ended);
+            let count = heard.iter().filter(|it| it.get(index) == Some(&ended)).count();
+            (count >= policy.threshold()).then(|| (invite.key(), ended))
         };
         agreed = invites.iter().enumerate().filter_map(verdict).collect();
     }
@@ -290,6 +286,20 @@ pub async fn inviters_ahead(
         Ok(InvitersAhead { is_awaited, takers: inviters })
     };
     room.run(Priority::Join, look).await
+}
+
+/// Whether a user has a young invite that a member's feed has yet to bring, and no ban.
+pub async fn is_invite_unfed(
+    matrix: &Matrix,
+    member: &Member,
+    user: &str,
+) -> Result<bool, JobError> {
+    let invites = matrix.invites.of(member.room_id(), user);
+    let young = invites.iter().filter(|it| it.is_young()).map(question).collect();
+    let standings = on_member(member, young).await?;
+    let entry = member.entry(MEMBER, user).await?;
+    Ok(standings.iter().any(|it| matches!(it, Standing::Absent | Standing::Unknown))
+        && !matches!(entry.as_ref().and_then(membership_of).as_deref(), Some("ban" | "invite")))
 }
 
 /// Tells a server for each of some invites of its users whether that has ended, or never got into the room.

@@ -20,6 +20,19 @@ impl Joins {
         Ok(self.pending(room_id, |it| it.user == user).await?.is_some())
     }
 
+    /// Such a join, if a server that speaks only Matrix has taken it, with the servers that could take a leave.
+    /// The room's history may never come.
+    pub async fn awaiting_history(
+        &self,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<Option<(EventId, Vec<ServerName>)>, JobError> {
+        let matters = |it: &JoinStatus| it.user == user && it.stage == Stage::Unverified;
+        let saved =
+            self.pending(room_id, matters).await?.and_then(|()| self.get(room_id).ok()?.saved());
+        Ok(saved.map(|it| (it.status.event_id, [vec![it.status.sender], it.residents].concat())))
+    }
+
     /// The rooms in which that may be so.
     pub fn unfinished_by(&self, user: &str) -> Vec<RoomId> {
         let own = self.all().into_iter().filter(|it| it.user == user).map(|it| it.room_id.clone());

@@ -2,13 +2,16 @@
 
 use roomstate_event::{Pdu, RoomId, json};
 use roomstate_federation::MatrixError;
-use roomstate_matrix::{Change, change_through, inviters_ahead};
+use roomstate_matrix::{Change, change_through, inviters_ahead, is_invite_unfed};
+use roomstate_node::member::Member;
 use roomstate_node::renewal::Renewed;
 use roomstate_node::{AuthorError, Draft, errors};
 use roomstate_protocol::Timers;
 use tokio::time::timeout;
 
 use crate::Server;
+
+const NOT_YET: &str = "the invite has yet to reach this server's copy of the room";
 
 type Outcome = Result<(Pdu, usize, Option<Renewed>), MatrixError>;
 
@@ -25,9 +28,12 @@ pub(super) async fn join<F: Future<Output = Outcome>>(
     let is_acceptance = draft.state_key.as_ref() == Some(user)
         && json::get(&content, "membership") == Some(r#""join""#)
         && draft.condition != roomstate_node::Condition::WhileJoined
-        && !matrix.inviters(room_id, user).is_empty()
-        && server.members.in_charge(room_id).is_none();
-    let Some(room) = server.rooms.get(room_id).filter(|_| is_acceptance) else {
+        && !matrix.inviters(room_id, user).is_empty();
+    if let Some(member) = server.members.taking_part(room_id).filter(|_| is_acceptance) {
+        return join_as_member(server, &member, user, send_again).await;
+    }
+    let is_held = is_acceptance && server.members.in_charge(room_id).is_none();
+    let Some(room) = server.rooms.get(room_id).filter(|_| is_held) else {
         return Err(refusal);
     };
     let mut changes = room.watch();
@@ -41,9 +47,7 @@ pub(super) async fn join<F: Future<Output = Outcome>>(
     if via.is_empty() {
         return send_again().await;
     } else if txn_id.is_some() {
-        return Err(errors::unavailable(
-            "the invite has yet to reach this server's copy of the room",
-        ));
+        return Err(errors::unavailable(NOT_YET));
     }
     let (event, _) =
         change_through(matrix, &via, room_id, user, Change::Join, &content, None).await?;
@@ -61,4 +65,27 @@ pub(super) async fn join<F: Future<Output = Outcome>>(
         errors::unavailable("the inviter has taken the join, and its ancestors have yet to come")
     };
     timeout(Timers::DEFAULT.join.join_request, resolved).await.map_err(late)?
+}
+
+/// A member's refusal is also the inviter's, which may not have stored its own invite yet.
+async fn join_as_member<F: Future<Output = Outcome>>(
+    server: &Server,
+    member: &Member,
+    user: &str,
+    send_again: impl Fn() -> F,
+) -> Outcome {
+    let is_unfed = async || is_invite_unfed(&server.matrix, member, user).await;
+    let arrival = async {
+        while let moved = member.until_moved()
+            && is_unfed().await.unwrap_or(false)
+        {
+            moved.await;
+        }
+    };
+    let _ = timeout(Timers::DEFAULT.matrix.invite_check, arrival).await;
+    let was_unfed = is_unfed().await?;
+    match send_again().await {
+        Err(refusal) if was_unfed && refusal.status == 403 => Err(errors::unavailable(NOT_YET)),
+        sent => sent,
+    }
 }

@@ -109,7 +109,13 @@ pub(super) async fn change_to(
     let is_own = draft.state_key.as_ref() == Some(user_id);
     let own_change = membership.and_then(|it| Change::named(&it)).filter(|_| is_own);
     let mut may_have_joined = false;
-    if via.is_empty() && own_change == Some(Change::Leave) {
+    let is_leave = own_change == Some(Change::Leave);
+    if via.is_empty() && is_leave {
+        via.extend(
+            server.joins.awaiting_history(room_id, user_id).await?.into_iter().flat_map(|it| it.1),
+        );
+    }
+    if via.is_empty() && is_leave {
         via = roomstate_matrix::takers_of_leave(&server.matrix, room_id, user_id).await?;
         if via.is_empty() {
             via = server.joins.takers_of_unverified(room_id, user_id).await?;
@@ -127,7 +133,7 @@ pub(super) async fn change_to(
             "only a user's own join, knock or leave can go `via` another server",
         )
     })?;
-    let (event, room_state) = roomstate_matrix::change_through(
+    let changed = roomstate_matrix::change_through(
         &server.matrix,
         &via,
         room_id,
@@ -136,11 +142,19 @@ pub(super) async fn change_to(
         &draft.content,
         None,
     )
-    .await
-    .map_err(|error| match may_have_joined && error.status.is_server_error() {
-        true => roomstate_node::errors::unavailable(error.message),
-        false => error,
-    })?;
+    .await;
+    // The leave is made, refused or owed, unless this server wants the request again.
+    if is_leave
+        && changed.as_ref().err().is_none_or(|it| it.status == 502 || it.retry_after().is_none())
+        && server.joins.awaiting_history(room_id, user_id).await?.is_some()
+    {
+        server.joins.forget(room_id).await?;
+    }
+    let (event, room_state) =
+        changed.map_err(|error| match may_have_joined && error.status.is_server_error() {
+            true => roomstate_node::errors::unavailable(error.message),
+            false => error,
+        })?;
     // Without the room, the event would stay parked on the replicas for ever.
     let copied = match server.rooms.get(room_id) {
         Some(_) => server.replicas().save_copies(&[event.to_json().into()]).await,

@@ -338,7 +338,23 @@ pub(super) async fn send_event(
         let txn_id = own_id.as_deref();
         let send =
             || Box::pin(send_and_renew(&server, &room_id, draft.clone(), txn_id, renews_bans));
+        let began_ts = roomstate_federation::now_ms();
         let sent = match send().await {
+            Ok((event, ..))
+                if txn_id.is_none()
+                    && roomstate_matrix::may_be_passed_over(
+                        &server.matrix,
+                        &draft,
+                        &event,
+                        began_ts,
+                    )
+                    .await =>
+            {
+                // A new transaction always makes a new event.
+                let fresh = format!("repeat of {} at {began_ts}", event.id());
+                Box::pin(send_and_renew(&server, &room_id, draft.clone(), Some(&fresh), false))
+                    .await
+            }
             Err(refusal)
                 if refusal.status == 403 || refusal.errcode.starts_with("M_UNABLE_TO_") =>
             {

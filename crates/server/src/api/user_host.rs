@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use roomstate_certificate::At;
+use roomstate_client::NamesPast;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Invite, MEMBER};
@@ -12,7 +13,7 @@ use roomstate_node::join::JoinStatus;
 use roomstate_node::member::Member;
 use roomstate_node::own_users;
 use roomstate_node::rooms::{membership_of, other_servers};
-use roomstate_node::{Draft, JobError, NewRoom, Priority, RoomHandle, errors};
+use roomstate_node::{Draft, JobError, LiveRoom, NewRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
@@ -23,6 +24,8 @@ use super::place::Place;
 use super::rooms::send_event;
 use super::stranded_invites;
 use crate::Server;
+
+const JOIN_RULES: &str = "m.room.join_rules";
 
 type Outcome<T> = BoxFuture<'static, Result<T, MatrixError>>;
 
@@ -174,25 +177,22 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
-    fn has_acted_before(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<Option<bool>> {
+    fn awaits_history(&self, room_id: RoomId, user: String) -> Outcome<bool> {
+        self.with_server(async move |server| {
+            Ok(server.joins.awaiting_history(&room_id, &user).await?.is_some())
+        })
+    }
+
+    fn past_of(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<Option<NamesPast>> {
         self.with_server(async move |server| {
             let Some(member) = server.members.in_charge(&room_id) else {
-                let search = move |room: &mut roomstate_node::LiveRoom| {
-                    room.require_serving()?;
-                    let mut all =
-                        room.positions_of(MEMBER, &user, room.all_positions()).into_iter();
-                    Ok(all.any(|it| {
-                        room.sender_at(it) == user
-                            && room.verdict_at(it).is_ok()
-                            && room.timestamp_at(it) < ts
-                    }))
-                };
+                let search = move |room: &mut LiveRoom| past_on_resident(room, &user, ts);
                 let Some(room) = server.rooms.get(&room_id) else {
                     return Err(errors::unavailable("one of your rooms cannot be read"));
                 };
                 return Ok(Some(room.run(Priority::Live, search).await?));
             };
-            let search = has_acted_on_member(&member, &user, ts);
+            let search = past_on_member(&member, &user, ts);
             match member.ending() {
                 None => search.await,
                 // Residents may refuse a removed server for good, which must not lock an account.
@@ -252,28 +252,53 @@ async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixErr
     Ok(Present { heads: place.at.events().into(), room: place.room, status })
 }
 
+fn past_on_resident(
+    room: &mut LiveRoom,
+    user: &str,
+    before_ts: i64,
+) -> Result<NamesPast, JobError> {
+    room.require_serving()?;
+    let mut all = room.positions_of(MEMBER, user, room.all_positions()).into_iter();
+    let has_acted = all.any(|it| {
+        room.sender_at(it) == user
+            && room.verdict_at(it).is_ok()
+            && room.timestamp_at(it) < before_ts
+    });
+    let state = room.present().state()?;
+    let entry = room.get(state, MEMBER, user).and_then(|id| room.position(&id));
+    let line = Vec::from_iter(std::iter::successors(entry, |&it| room.replaced_at(it)));
+    let line = line.into_iter().map(|it| room.event_at(it)).collect::<Result<Vec<_>, _>>()?;
+    let rules = room.get(state, JOIN_RULES, "").map(|id| room.held(&id)).transpose()?;
+    Ok(NamesPast { has_acted, ..NamesPast::of(user, &line, rules.as_ref(), before_ts) })
+}
+
 /// Follows a user's memberships back from the newest state that a member may read, if there is one.
-async fn has_acted_on_member(
+async fn past_on_member(
     member: &Member,
     user: &str,
     before_ts: i64,
-) -> Result<Option<bool>, MatrixError> {
-    let mut entry = match (member.ending(), member.snapshot()) {
-        (None, _) => member.entry(MEMBER, user).await?,
+) -> Result<Option<NamesPast>, MatrixError> {
+    let keys = [(MEMBER, user), (JOIN_RULES, "")];
+    let entries = match (member.ending(), member.snapshot()) {
+        (None, _) => member.entries_with_own(&keys).await?,
         (Some(_), Some(last)) => {
-            let (at, key) = (At::heads(last.heads), [(MEMBER.into(), user.into())]);
+            let (at, keys) = (At::heads(last.heads), keys.map(|it| (it.0.into(), it.1.into())));
             let hash = last.state_hash.parse().map_err(MatrixError::internal)?;
-            member.proven_entries(&at, hash, &key).await?.pop()
+            member.proven_entries(&at, hash, &keys).await?
         }
         (Some(_), None) => return Ok(None),
     };
+    let [mut entry, rules] =
+        keys.map(|key| entries.iter().find(|it| it.event_type() == key.0).cloned());
+    let mut line = Vec::new();
     while let Some(event) = entry {
+        line.push(event.clone());
         if event.sender() == user && event.origin_server_ts() < before_ts {
-            return Ok(Some(true));
+            break;
         }
         let cited = Vec::from_iter(event.auth_events().iter().map(|id| member.event(*id)));
         let mut cited = try_join_all(cited).await?.into_iter().map(|it| it.pdu);
         entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(user));
     }
-    Ok(Some(false))
+    Ok(Some(NamesPast::of(user, &line, rules.as_ref(), before_ts)))
 }

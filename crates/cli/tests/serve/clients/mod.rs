@@ -1,6 +1,7 @@
 //! Matrix's client API, as people use it.
 
 mod accounts;
+pub mod erased_words;
 mod limits;
 mod members;
 mod own_events;
@@ -45,7 +46,7 @@ struct KnownRoom {
     status: Value,
 }
 
-fn with_clients(node: Node) -> Node {
+pub fn with_clients(node: Node) -> Node {
     node.with("--set", &format!("{LISTEN}{}", free_address()))
         .with("--set", &format!("client.registration_token={TOKEN}"))
 }

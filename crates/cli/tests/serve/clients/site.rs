@@ -9,7 +9,7 @@ pub(super) struct Site {
     /// Where rooms are made.
     pub home: Node,
     /// A witness, and a server that is only a member of those rooms.
-    others: Vec<Node>,
+    pub others: Vec<Node>,
 }
 
 impl Site {

@@ -7,6 +7,7 @@ use super::{
     CAROL, SECRET, Scene, assert_erased, has_secret, node, serves_whole, stopped_after_importing,
     stopped_node,
 };
+use crate::clients::erased_words::Searcher;
 use crate::harness::{Node, eventually, room_path};
 use crate::keeping::replace_disk;
 use crate::replicating::restart;
@@ -76,7 +77,20 @@ impl Judged {
     }
 
     /// Offers every target whole, and then searches the routes and the files.
-    fn check(&self, node: &Node) {
+    fn check(&self, node: Node) {
+        self.check_locally(&node);
+        // Its users join a room that it has only been given.
+        let searcher = Searcher::in_own_copy(node, self.gap.room_id(), self.gap.version());
+        let erased = Vec::from_iter(self.erased.iter().map(Pdu::id));
+        assert_eq!(searcher.routes_with(SECRET, &erased), [""; 0]);
+        let with_kept = searcher.routes_with("evidence", &[self.kept[0].id()]);
+        assert!(
+            ["/packed", "/messages"].iter().all(|end| with_kept.iter().any(|it| it.ends_with(end))),
+            "{with_kept:?}"
+        );
+    }
+
+    fn check_locally(&self, node: &Node) {
         let room_id = self.gap.room_id();
         eventually(|| node.get(&room_path(room_id, "state")).status == 200);
         node.save(&[&self.erased[..], &self.kept].concat());
@@ -100,7 +114,7 @@ fn every_judgement_survives_two_exports() {
         judged.post_to(&first);
         let second = stopped_after_importing(&first.get(&path).bytes).started();
         let third = stopped_after_importing(&second.get(&path).bytes).started();
-        [first, second, third].iter().for_each(|it| judged.check(it));
+        [first, second, third].into_iter().for_each(|it| judged.check(it));
     }
 }
 
@@ -120,7 +134,7 @@ fn every_judgement_survives_a_withdrawal() {
         node.save(std::slice::from_ref(gap));
         assert!(node.try_request("DELETE", &path, &[], "").unwrap().status < 300);
         eventually(|| scene.events.iter().all(|it| node.state_at(it).status == 200));
-        judged.check(&node);
+        judged.check(node);
     }
 }
 
@@ -133,7 +147,9 @@ fn every_judgement_survives_the_refill_of_one_replica_after_the_other() {
         nodes.iter().for_each(Node::wait_until_ready);
         judged.post_to(&nodes[0]);
         nodes.iter_mut().for_each(replace_disk);
-        nodes.iter().for_each(|it| judged.check(it));
+        nodes.iter().for_each(|it| judged.check_locally(it));
+        let [second, _first] = nodes;
+        judged.check(second);
     }
 }
 
