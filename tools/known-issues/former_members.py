@@ -1,10 +1,19 @@
 """What a server gives once it has stopped being a member of a room."""
 from lib.clients import Person, become_member, homeserver
-from lib.federation import BUSY, in_room, patiently, require_alike
+from lib.federation import API, BUSY, escape, in_room, patiently, require_alike
 from lib.hostile import Hostile, canonical, event_id
-from lib.joins import Reader
-from lib.members import Room
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
+from lib.joins import Reader, files_with
+from lib.members import Front, Room
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    within,
+)
 
 
 def become_resident(member, room, contacts):
@@ -76,6 +85,44 @@ def new_resident_s_pages_repeat_nothing_unannounced():
 
 
 @must_hold
+def new_resident_keeps_no_words_that_it_had_as_a_member():
+    """A member's message is delivered to nobody before its server has become a resident, and is redacted later. In the control it is delivered."""
+    room = Room()
+    with set_up():
+        member = room.newcomer()
+        fronts = [Front(room.links, member, it) for it in room.residents]
+        room.let_in(member)
+        for front in fronts * (not CONTROL):
+            front.meddle = lambda endpoint, *_: (503, b"") if endpoint == "deliver" else None
+        send = lambda: member.call(in_room(room.id, "send"), {"sender": member.user, "type": "m.room.message", "content": {"body": "regrettable words"}, "txn_id": "1"}, 60)
+        send()
+        become_resident(member, room, room.others)
+        require((reply := patiently(30, send)).status == 200, f"the retry gets {reply}")
+        require_alike([room.admin], room.id, reply.json["event_id"], 30)
+        room.await_shown(member, room.admin.send(room.id, "m.room.redaction", {"redacts": reply.json["event_id"]}))
+    eventually(30, lambda: require(not (files := files_with(member, "regrettable words")), f"the words are in {files}"))
+
+
+@must_hold
+def member_denies_no_event_that_was_posted_to_it():
+    """An event whose parent nobody has is posted to a member that is fetching the room. It must not get 404.
+    In the control it is posted to the residents, with a parent that they have."""
+    room, other = Room(), Hostile()
+    with set_up():
+        join, auth = other.become_member(room.admin, room.id)
+        member = room.newcomer()
+        for resident in room.residents:
+            Front(room.links, member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint in ("heads", "log", "packed") else None
+        Background(room.let_in(member).join, room.id, room.others, "resident")
+        require(within(30, lambda: any(it["room_id"] == room.id for it in member.call(f"{API}/status").json["rooms"])), "it does not begin to fetch the room")
+        event = other.message(room.id, [join if CONTROL else event_id(other.message(room.id, [join], auth, "lost"))], auth)
+        require((room.admin if CONTROL else member).post([canonical(event)]), "the event is not saved")
+        CONTROL and room.await_shown(member, event_id(event))
+    for path in "events/", "state/", "entry?type=m.room.create&at=":
+        require((reply := member.call(in_room(room.id, path + escape(event_id(event))), timeout=60)).status != 404, f"{path} gets {reply}")
+
+
+@must_hold
 def leave_that_loses_to_a_kick_ends_a_member_s_waiting():
     """A member's only user leaves, and is kicked beyond a partition. After the heal the state at its leave is no longer its server's to
     read. Its client must get an answer, and no retry hint for ever. In the control nobody kicks it."""
@@ -102,4 +149,5 @@ def leave_that_loses_to_a_kick_ends_a_member_s_waiting():
 
 
 run([new_resident_s_timeline_says_limited_where_its_member_s_did, new_resident_s_pages_repeat_nothing_unannounced,
+     new_resident_keeps_no_words_that_it_had_as_a_member, member_denies_no_event_that_was_posted_to_it,
      leave_that_loses_to_a_kick_ends_a_member_s_waiting], seconds=300)

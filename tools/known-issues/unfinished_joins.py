@@ -4,7 +4,16 @@ from lib.federation import BUSY, Server, require_alike, start_all
 from lib.joins import join_status, try_send
 from lib.members import Links
 from lib.module import Front
-from lib.scenarios import CONTROL, Background, eventually, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    within,
+)
 
 PULLING = {"/log", "/packed", "/chunk"}
 
@@ -31,6 +40,7 @@ def join_that_loses_to_a_ban_before_its_history_has_come_ends():
     eventually(80, lambda: require((reply := try_send(newcomer, room, {"body": "hello"})).status not in BUSY, f"a message gets {reply}"))
 
 
+@must_hold
 def lost_join_of_a_former_resident_is_listed_no_more():
     """Bob has left Ada's closed room, is invited again and joins. Her server loses its disk before his has the invite. Once that join is
     withdrawn, he must not be in the room, nor be told to wait for it. In the control her server keeps its disk, and he is in the room."""

@@ -92,12 +92,12 @@ def ordinary_run():
     return story
 
 
-def failed_join(code=502, asked_at=10, joins_again=False, has_other_user=False, heads=None):
+def failed_join(code=502, asked_at=10, joins_again=False, has_other_user=False, heads=None, by_operator=False):
     story = Story()
     if has_other_user:
         story.event("$other", 5, "op@V1", MEMBER, "@op:V1", "join")
     story.event("$join", 10, "b@V1", MEMBER, "@b:V1", "join")
-    story.call("member", asked_at, "b@V1", code, change="join", target="@b:V1")
+    story.call("member", asked_at, "b@V1", code, change="join", target="@b:V1", **{"status": {}} if by_operator else {})
     if joins_again:
         story.call("member", 20, "b@V1", change="join", target="@b:V1")
     story.last_present("V1", heads)
@@ -366,6 +366,7 @@ class SelfTest(unittest.TestCase):
 
     def test_a_join_that_got_502_may_be_saved(self):
         self.assert_narrow(failed_join, {20, 149}, {"code": 200}, {"asked_at": 15}, {"joins_again": True}, {"has_other_user": True}, {"heads": ["$create"]})
+        self.assert_narrow(partial(failed_join, code="silent", by_operator=True), {20, 149}, {"by_operator": False}, {"code": "down"}, {"joins_again": True})
 
     def test_a_dummy_event_may_come_during_the_last_reads(self):
         self.assert_narrow(late_event, {20, 113}, {"kind": MESSAGE}, {"made_at": 99}, {"read_at": 110})

@@ -18,7 +18,7 @@ pub(super) fn referred(error: &ClientError) -> Vec<ServerName> {
 }
 
 /// The first refusal that any of the servers gave, or else 502, with what became of each. A 404
-/// says nothing about the user, so it comes last.
+/// says nothing about the user, so it comes last, and counts only if no server may yet have the room.
 pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -> MatrixError {
     let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
     let refusals = failures.iter().filter_map(|(_, error)| match error {
@@ -29,6 +29,11 @@ pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -
         }
         _ => None,
     });
+    let may_have_it = |(_, error): &(_, ClientError)| match error {
+        ClientError::Refused(it) => it.status.is_server_error() || it.status == 429,
+        _ => true,
+    };
+    let refusals = refusals.filter(|it| it.status != 404 || !failures.iter().any(may_have_it));
     let refusal = refusals.min_by_key(|it| (it.status == 404, it.status == 429));
     let mut error = refusal.unwrap_or_else(|| bad_gateway("M_UNKNOWN", "", failures));
     error.message = format!("no server took {what} ({})", each.join("; "));
@@ -64,4 +69,24 @@ pub(super) async fn countersigned(
     // It may have dropped or replaced the policy server's signature.
     let of_policy = ours.signatures().filter(|it| it.key_id == POLICY_KEY_ID);
     Ok(of_policy.fold(signed, |copy, it| copy.with_signature(it.server, it.key_id, *it.bytes)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_server_s_404_counts_only_if_no_other_may_have_the_room() {
+        let refused = |status| ClientError::Refused(MatrixError::new(status, "M_UNKNOWN", "no"));
+        for (other, expected) in [
+            (refused(StatusCode::NOT_FOUND), 404),
+            (refused(StatusCode::FORBIDDEN), 403),
+            (refused(StatusCode::TOO_MANY_REQUESTS), 429),
+            (refused(StatusCode::SERVICE_UNAVAILABLE), 502),
+            (ClientError::TimedOut, 502),
+        ] {
+            let failures = [("a.test", refused(StatusCode::NOT_FOUND)), ("b.test", other)];
+            assert_eq!(all_failed("the join", &failures).status, expected);
+        }
+    }
 }

@@ -17,7 +17,7 @@ class Excuses(Evidence):
     def joins(self, server: str, room: str) -> list[Line]:
         return [it for it in self.of("member", "join") if (it["server"], it["room"], it.get("change", "join")) == (server, room, "join")]
 
-    # A join that gets 502 may be saved all the same: promise 130.
+    # A join that gets 502 may be saved all the same, and so may the operator's that gets no answer: promise 130.
 
     def join_failed_but_was_saved(self, user: str, room_id: str) -> bool:
         room, server = self.rooms[room_id], user.split("@")[1]
@@ -27,7 +27,8 @@ class Excuses(Evidence):
             return False
         made = joined[self.user_id(user)]["at"]
         since = [it for it in self.joins(server, room_id) if it["t1"] >= made]
-        has_failed = since and since[0]["t0"] - 0.002 <= made and since[0]["code"] == 502 and all(it["code"] != 200 for it in since)
+        has_failed = (since and since[0]["t0"] - 0.002 <= made and all(it["code"] != 200 for it in since)
+                      and (since[0]["code"] == 502 or since[0]["code"] == "silent" and "status" in since[0]))
         claims_nothing = any(it.get("final") and (it["server"], it["room"]) == (server, room_id) and (it["code"] == 404 or it["caught_up"] is False)
                              for it in self.of("present"))
         return self.excuse("a join got 502 and was saved", has_failed and claims_nothing)

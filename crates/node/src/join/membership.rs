@@ -82,7 +82,8 @@ pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
         }
     };
     tokio::select! {
-        () = hand_over => {}
+        // The room gets redacted words off its own file only, and the member's rows have just been deleted.
+        () = hand_over => rooms.context().records.scrub_soon(),
         _ = async { tokio::join!(report_removal, obey_refutation, std::future::pending::<()>()) } => {}
     }
 }

@@ -234,6 +234,18 @@ impl SavedJoin {
     }
 
     /// Stores the join, in place of the room's earlier one and of any unverified join events.
+    /// When a room's join was signed, if it is withdrawn. No join from until then is still under way.
+    pub async fn withdrawn_ts(
+        records: &Records,
+        room_id: &RoomId,
+    ) -> Result<Option<i64>, JobError> {
+        let key = room_id.clone();
+        let json = records.run(move |records| records.get(JOINS, key.as_bytes())).await?;
+        let saved = json.and_then(|json| roomstate_event::json::from_slice::<Self>(&json).ok());
+        let events = saved.filter(|it| it.status.withdrawn.is_some()).map(|it| it.events());
+        Ok(events.transpose()?.map(|(join, _)| join.origin_server_ts()))
+    }
+
     pub(super) fn store(&self, records: &mut Database) -> io::Result<()> {
         let key = self.status.room_id.as_bytes();
         records.delete(SIGNED_TABLE, key)?;

@@ -320,18 +320,19 @@ impl Tables {
         self.clear(database, table)
     }
 
-    /// Deletes the timeline, and all that is known of its earlier events.
+    /// Deletes the timeline, and all that is known of its earlier events. The outbox goes too, since no redaction
+    /// would reach it any more: what is owed must have been kept before.
     pub fn erase_timeline(self, database: &mut Database) -> io::Result<()> {
         let tables =
             [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER, SECOND_LOOKS, SPARE_COPIES];
-        tables.into_iter().try_for_each(|table| self.clear(database, table))
+        tables.into_iter().chain([OUTBOX]).try_for_each(|table| self.clear(database, table))
     }
 
     /// Deletes the rows of one membership, but for its transactions. Its own events stay as owed ones.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
         self.erase_timeline(database)?;
         self.owe_all(database, OWN_COPIES)?;
-        let tables = [ROOMS, PROGRESS, OUTBOX, OWN_ORDER, OWN_JOINS, REDACTED, KICKS, SCROLLBACKS];
+        let tables = [ROOMS, PROGRESS, OWN_ORDER, OWN_JOINS, REDACTED, KICKS, SCROLLBACKS];
         tables.into_iter().try_for_each(|table| self.clear(database, table))
     }
 

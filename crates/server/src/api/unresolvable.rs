@@ -102,7 +102,7 @@ pub(super) async fn minding_parked<T, F: Future<Output = Result<T, MatrixError>>
 }
 
 /// Stands before every endpoint, so that none says 404 about an event that its address names, and that is
-/// parked or that this server has answered for as a member.
+/// parked, in a room that its member is still fetching, or that this server has answered for as a member.
 pub(super) async fn never_deny_known(
     State(server): State<Arc<Server>>,
     path: Result<RawPathParams, RawPathParamsRejection>,
@@ -114,11 +114,20 @@ pub(super) async fn never_deny_known(
     };
     // These come first, since the event may enter its room meanwhile.
     let parked = named.iter().copied().find(|id| server.intake().parked.holds(&room_id, id));
-    let owed = owed_among(&server, &room_id, named).await?;
+    let owed = owed_among(&server, &room_id, named.clone()).await?;
+    let is_members = server.members.in_charge(&room_id).is_some();
     let response = next.run(request).await;
-    let Some(id) = parked.or(owed).filter(|_| response.status() == StatusCode::NOT_FOUND) else {
+    if response.status() != StatusCode::NOT_FOUND {
         return Ok(response);
+    }
+    let fetched = match server.rooms.get(&room_id).filter(|_| is_members) {
+        Some(room) => {
+            let find = move |room: &mut LiveRoom| Ok(named.into_iter().find(|id| room.holds(id)));
+            room.run(Priority::Live, find).await?
+        }
+        None => None,
     };
+    let Some(id) = parked.or(owed).or(fetched) else { return Ok(response) };
     match once_resolved(&server, &room_id, id, |_, _| Ok(())).await {
         Err(error) if error.status == StatusCode::NOT_FOUND && owed == Some(id) => {
             Err(not_yet_resolvable(&id, &[id], &[]))

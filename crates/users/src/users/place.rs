@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roomstate_event::RoomId;
 use roomstate_matrix::MEMBER;
-use roomstate_node::join::Joins;
+use roomstate_node::join::{Joins, SavedJoin};
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
 use roomstate_node::timeline::fingerprint;
@@ -204,7 +204,9 @@ impl Users {
         let is_members = self.host.member(room_id).is_some_and(|it| it.is_in_charge());
         let Some(room) = room.filter(|_| !is_members) else { return Ok(false) };
         let user = user.to_owned();
-        room.run_admitted(Priority::Live, move |room| room.has_waiting_join_of(&user)).await
+        let given_up = SavedJoin::withdrawn_ts(&self.rooms.context().records, room_id).await?;
+        room.run_admitted(Priority::Live, move |room| room.has_waiting_join_of(&user, given_up))
+            .await
     }
 
     /// What it means for a user that a room could not be marked.
