@@ -19,5 +19,8 @@ The other joined servers are asked whenever no known resident is heard to have e
 
 **What failed.** The first version asked a replica's joined peers only where residents were known. Residents do not introduce themselves to a replica without a user, so that was never.
 The second took a silent resident's word beside a joined server that it had not met yet.
+A model that tested this fix found three more. A replica whose user had left was not asked, so its mirror could never delete the room (`replica-without-a-user-deletes-a-room-that-was-left`).
+Servers that had not been met were not owed a former resident's events (`deletion-guards-a-former-resident-s-events-for-one-not-met`). And two servers that deleted at once each counted on the other:
+one that has closed its room now refuses the other's question (`deletions-at-once-destroy-no-undelivered-event`).
 
 **Not tried.** By reading, a replica without a user does not guard the events of one that has been taken off its list.

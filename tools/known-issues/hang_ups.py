@@ -1,4 +1,4 @@
-"""Requests whose clients hang up before the answer."""
+"""Requests that are repeated after their answer was lost."""
 import collections
 import contextlib
 import json
@@ -9,9 +9,9 @@ import time
 
 from lib.federation import HONEST, in_room, patiently, start_all
 from lib.joins import Reader, try_send
-from lib.members import Room
+from lib.members import Front, Room
 from lib.replicas import replicas
-from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up
+from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 
 
 @must_hold
@@ -74,4 +74,34 @@ def equal_request_continues_although_a_retry_has_timed_out():
     require(server.ok("the second retry", path, body, 30).json["event_id"] == refusal.json["event_id"], "the second retry makes a second event")
 
 
-run([member_makes_one_event_although_its_client_hangs_up, equal_request_continues_although_a_retry_has_timed_out])
+@must_hold
+def equal_request_continues_after_a_handover():
+    """The witnesses save a member's message, and their answers are lost. The refusal names the event. The member becomes a resident,
+    and the equal request must continue with that event. In the control it stays a member."""
+    room, losing = Room(), []
+    member = room.newcomer()
+
+    def meddle(endpoint, _, forward):
+        if endpoint == "deliver" and losing:
+            room.links.cut_off(member)
+            forward()
+            return 502, b"{}"
+    with set_up():
+        for witness in room.witnesses:
+            Front(room.links, member, witness).meddle = meddle
+        room.let_in(member)
+        losing.append(True)
+        refusal = try_send(member, room.id, {"body": "once"})
+        require(refusal.status in (429, 503) and b'"event_id"' in refusal.body, f"the first request gets {refusal}")
+        losing.clear()
+        room.links.heal()
+        if not CONTROL:
+            member.settle_in(room.id, room.others)
+            require(within(60, lambda: (it := member.state(room.id)).status == 200 and "member" not in it.json), "it does not hand over")
+    retry = patiently(20, lambda: try_send(member, room.id, {"body": "once"}))
+    require(retry.status == 200, f"the retry gets {retry}")
+    copies = lambda: room.admin.call(in_room(room.id, "timeline?limit=50")).body.count(b'"once"')
+    require(retry.json["event_id"] == refusal.json["event_id"], f"the retry makes a second event: {within(5, lambda: copies() > 1) and copies()} are shown")
+
+
+run([equal_request_continues_after_a_handover, member_makes_one_event_although_its_client_hangs_up, equal_request_continues_although_a_retry_has_timed_out])

@@ -5,12 +5,13 @@ import shutil
 import time
 
 from lib.clients import Person, become_member
-from lib.federation import API, patiently, require_alike, start_all
+from lib.federation import API, in_room, patiently, require_alike, start_all
 from lib.operating import Operated, Upgraded
 from lib.replicas_disk import OnFaultyDisk
 from lib.scenarios import (
     CONTROL,
     FOLDER,
+    Background,
     eventually,
     execute,
     must_hold,
@@ -261,6 +262,62 @@ def deletion_takes_no_word_of_a_server_that_has_gone():
 
 
 @must_hold
+def replica_without_a_user_deletes_a_room_that_was_left():
+    """The user of the replica A talks in O's room and leaves. All servers are up, and have all events. The replica B must delete the room
+    without force. In the control A's user stays."""
+    a, b = group = as_replicas(*map(Operated, "AB"))
+    with set_up():
+        start_all([*group, other := Operated("O")])
+        a.settle_in(room := other.create(), [other])
+        a.say(room)
+        time.sleep(3)  # for them to meet each other
+        if not CONTROL:
+            require_alike([a, b, other], room, a.set_membership(room, a.user, "leave"))
+    eventually(45, lambda: b.do("delete-room", room))
+
+
+@must_hold
+def deletion_guards_a_former_resident_s_events_for_one_not_met():
+    """C joins through B while A is down, and goes down itself. B's user talks and leaves. B and then A delete the room, unforced.
+    One must refuse, or C must get the message. In the control A has met C."""
+    with set_up():
+        start_all(servers := [Operated(label) for label in "ABC"])
+        a, b, c = servers
+        a.settle_in(room := b.create(), [b])
+        require_alike([a, b], room, a.say(room))
+        time.sleep(3)  # for them to meet each other
+        CONTROL or a.stop()
+        c.settle_in(room, [b])
+        time.sleep(3)
+        c.stop()
+        CONTROL or a.start()
+        event = b.say(room)
+        require_alike([a, b], room, b.set_membership(room, b.user, "leave"))
+    require_kept(room, event, [b, a], c)
+
+
+@must_hold
+def deletions_at_once_destroy_no_undelivered_event():
+    """While C is down, A acknowledges a message, which B gets. A and B delete the room at the same time, unforced. One must refuse, or
+    C must get the message. In the control they take turns."""
+    with set_up():
+        start_all(servers := [Operated(label) for label in "ABC"])
+        a, b, c = servers
+        b.settle_in(room := a.create(), [a])
+        c.settle_in(room, [a])
+        require_alike(servers, room, c.say(room))
+        time.sleep(3)  # for them to meet each other
+        c.stop()
+        require_alike([a, b], room, event := a.say(room))
+    def delete(server):
+        return server.ask("DELETE", in_room(room, "").rstrip("/")).status
+    statuses = [delete(a), delete(b)] if CONTROL else [it.result() for it in [Background(delete, a), Background(delete, b)]]
+    if statuses == [200, 200]:
+        c.start()
+        eventually(10, lambda: require(c.event(room, event).status == 200, "an acknowledged message is on no server"))
+
+
+@must_hold
 def deletions_after_a_move_destroy_no_event_of_a_member():
     """While the resident C is down, a member's message is acknowledged on its witness, which is then moved as events. The witness and
     the member delete the room, unforced. One must refuse, or C must get the message. In the control the witness only restarts."""
@@ -362,6 +419,9 @@ def failure_at_the_end_of_a_backup_damages_nothing():
 
 
 run([
+    deletions_at_once_destroy_no_undelivered_event,
+    deletion_guards_a_former_resident_s_events_for_one_not_met,
+    replica_without_a_user_deletes_a_room_that_was_left,
     failure_at_the_end_of_a_backup_damages_nothing,
     deletion_counts_a_resident_that_it_has_not_met,
     deletion_takes_no_word_of_a_server_that_has_gone,

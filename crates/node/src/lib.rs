@@ -29,6 +29,7 @@ mod policy_server;
 pub mod proving;
 mod recent_failures;
 mod records;
+mod refusals;
 pub mod renewal;
 pub mod replicas;
 pub mod restricted;

@@ -67,7 +67,7 @@ impl Author {
             let events = drafts.iter().map(|it| (&it.event_type, &it.state_key, &it.content));
             retries::digest(&(&asked, Vec::from_iter(events), fingerprint))
         });
-        let attempt = self.refusals.take(request);
+        let attempt = self.rooms.context().refusals.take(request);
         let left = attempt.left.and_then(|id| self.find_room(|create| create.id() == id));
         let is_unused = |room: &RoomHandle| room.summary().resolved <= 1 + drafts.len();
         let room = match left.filter(|it| fingerprint.is_none() || is_unused(it)) {

@@ -20,7 +20,6 @@ use roomstate_protocol::Timers;
 pub use self::create::NewRoom;
 pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, supersedes, would_undo};
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
-use self::retries::Refusals;
 pub use self::retries::{Transaction, Turns};
 use self::signer::Signer;
 use crate::keys::Verified;
@@ -37,7 +36,6 @@ pub struct Author {
     rooms: Rooms,
     replicas: Replicas,
     key: Arc<SigningKey>,
-    refusals: Arc<Refusals>,
     turns: Arc<Turns>,
     holds: Arc<holds::Holds>,
     has_new_plan: Arc<tokio::sync::Notify>,
@@ -139,7 +137,6 @@ impl Author {
             rooms,
             replicas,
             key: key.into(),
-            refusals: Arc::default(),
             turns: Arc::default(),
             holds: Arc::default(),
             has_new_plan: Arc::default(),
@@ -164,7 +161,7 @@ impl Author {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let (transaction, request) = retries::identify(room.room_id(), &draft, txn_id)?;
 
-        let attempt = self.refusals.take(request);
+        let attempt = self.rooms.context().refusals.take(request);
         let event = match attempt.left {
             Some(id) => room.run_admitted(Priority::Live, move |room| Ok(room.event(&id)?)).await?,
             None => None,

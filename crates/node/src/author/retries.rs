@@ -6,9 +6,9 @@
 //! yet is covered by its [plan](super::plans).
 //!
 //! A request without one is taken for a retry only if an equal request was just refused after its
-//! event or room had been made.
+//! event or room had been made: see `refusals.rs`.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use axum::http::StatusCode;
@@ -16,23 +16,21 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
 use roomstate_event::{EventError, EventId, Pdu, RoomId, json, server_of};
-use roomstate_federation::{MatrixError, now};
+use roomstate_federation::MatrixError;
 use roomstate_protocol::parents::Position;
 use roomstate_protocol::sync::wire::unpack_ids;
-use roomstate_protocol::{Time, Timers};
 use roomstate_store::transactions::{FIELD, SEARCHED, TABLE, UNMARKED};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::OwnedMutexGuard;
 
+use crate::refusals::Digest;
 use crate::{Draft, JobError, LiveRoom};
 
 const MAX_ID_BYTES: usize = 255;
 /// How many events that [may have lost their mark](Transaction::may_be_lost_from) are kept in mind. Each
 /// new transaction is tried on all of them.
 pub(crate) const MAX_UNMARKED: usize = 32;
-
-pub(crate) type Digest = [u8; 16];
 
 pub(crate) fn digest(value: &impl Serialize) -> Digest {
     let hash = Sha256::digest(serde_json::to_vec(value).unwrap_or_default());
@@ -295,78 +293,5 @@ impl Turns {
             lock
         };
         lock.lock_owned().await
-    }
-}
-
-/// What recently refused requests without a transaction ID have left behind: an event, or the
-/// create event of a room.
-#[derive(Default)]
-pub(crate) struct Refusals(Mutex<Remembered>);
-
-#[derive(Default)]
-struct Remembered {
-    /// Equal requests may have been refused side by side, each with an event of its own.
-    by_request: HashMap<Digest, VecDeque<(Time, EventId)>>,
-    /// When each entry of `by_request` expires, in order.
-    expiries: VecDeque<(Time, Digest)>,
-}
-
-impl Refusals {
-    fn remember(&self, request: Option<Digest>, left: EventId) {
-        let Some(request) = request else { return };
-        let (expiry, mut remembered) =
-            (now().time + Timers::DEFAULT.author.refusal_memory, self.0.lock());
-        remembered.by_request.entry(request).or_default().push_back((expiry, left));
-        remembered.expiries.push_back((expiry, request));
-    }
-
-    /// What an equal request has left behind. Only one retry at a time gets it.
-    pub fn take(&self, request: Option<Digest>) -> Attempt<'_> {
-        Attempt { refusals: self, request, left: request.and_then(|it| self.pop(it)) }
-    }
-
-    fn pop(&self, request: Digest) -> Option<EventId> {
-        let (now, mut remembered) = (now().time, self.0.lock());
-        while let Some((_, expired)) = remembered.expiries.pop_front_if(|(at, _)| *at <= now) {
-            remembered.pop_if(expired, |expiry| expiry <= now);
-        }
-        remembered.pop_if(request, |_| true)
-    }
-}
-
-/// One try of a request. Unless it [ends](Self::end) the request, the next try gets what is `left`, also
-/// if this one's client hangs up.
-pub(crate) struct Attempt<'a> {
-    refusals: &'a Refusals,
-    request: Option<Digest>,
-    pub left: Option<EventId>,
-}
-
-impl Attempt<'_> {
-    pub fn end(mut self) {
-        self.left = None;
-    }
-
-    pub fn leave(mut self, left: EventId) {
-        self.left = Some(left);
-    }
-}
-
-impl Drop for Attempt<'_> {
-    fn drop(&mut self) {
-        if let Some(left) = self.left {
-            self.refusals.remember(self.request, left);
-        }
-    }
-}
-
-impl Remembered {
-    fn pop_if(&mut self, request: Digest, is_wanted: impl Fn(Time) -> bool) -> Option<EventId> {
-        let left = self.by_request.get_mut(&request)?;
-        let (_, id) = left.pop_front_if(|(expiry, _)| is_wanted(*expiry))?;
-        if left.is_empty() {
-            self.by_request.remove(&request);
-        }
-        Some(id)
     }
 }

@@ -102,6 +102,7 @@ impl Member {
                     links::note(member, database, id)?;
                 }
                 end_timeline(member, database, view, handover)?;
+                member.services.context.refusals.take_over(&member.refusals);
             }
             Ok(survey)
         };

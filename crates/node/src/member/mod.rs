@@ -94,9 +94,10 @@ pub use self::reading::{Snapshot, StoredEvent};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::{Seed, remove_whole_state, seed_while_there};
-use crate::author::retries::{Refusals, Transaction, Turns};
+use crate::author::retries::{Transaction, Turns};
 use crate::keys::RoomKeys;
 use crate::recent_failures::RecentFailures;
+use crate::refusals::Refusals;
 use crate::rooms::{Context, Heard, member_erasures};
 use crate::witness::{Convictions, RoomWitnesses, WitnessClient};
 

@@ -30,10 +30,11 @@ pub use self::before_merge::renew_before_merge;
 use self::choice::{MEMBER, Removal, SETTINGS, key_of, renewal_of, was_dropped};
 use self::unconfirmed::Unconfirmed;
 use self::view::{Key, LEVELS, RoomView, Snapshot};
-use crate::author::retries::{Digest, Turns, digest};
+use crate::author::retries::{Turns, digest};
 use crate::author::{NotSent, draft_of};
 use crate::directory::Directory;
 use crate::member::Members;
+use crate::refusals::Digest;
 use crate::{Author, Draft, JobError, Records, Replicas, Stop};
 
 /// So many entries are read and sent at once. Other jobs get their turn in between.

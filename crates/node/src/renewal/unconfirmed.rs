@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use parking_lot::Mutex;
 
-use crate::author::retries::Digest;
+use crate::refusals::Digest;
 
 /// The requests for which a renewal is finding out whether their event was made, each with whether it must look again.
 #[derive(Default)]

@@ -66,6 +66,8 @@ pub struct Context {
     client: Client,
     proxies: Proxies,
     pub(crate) policy_requests: PolicyRequests,
+    /// What this server has refused as a resident, or as a member that has become one since.
+    pub(crate) refusals: crate::refusals::Refusals,
     /// Whom each room has heard.
     pub hearings: Hearings,
     /// What `/metrics` reports.
@@ -131,6 +133,7 @@ impl Context {
             bulk_budget: budget(Timers::DEFAULT.admission.bulk_budget_burst),
             gossip_budget: budget(Timers::DEFAULT.admission.budget_burst),
             client: client.clone(),
+            refusals: Default::default(),
             proxies: Proxies::parse(&limits.proxies)?,
             settings,
             folder,

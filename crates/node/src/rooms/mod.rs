@@ -76,7 +76,8 @@ pub use self::live::door::{
     note_unmet_servers, role_as_source,
 };
 pub(crate) use self::live::door::{
-    close_way_in, entrant, is_in_room, is_join, is_removed_behind_gap, join_contacts, ways_in,
+    close_way_in, entrant, is_closed_for_deletion, is_in_room, is_join, is_removed_behind_gap,
+    join_contacts, ways_in,
 };
 pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;

@@ -109,7 +109,21 @@ impl Remote<'_> {
         ids: &[EventId],
         timeout: Duration,
     ) -> Result<Vec<Pdu>, ClientError> {
-        let request = self.syncing.client.post(self.name, self.path("packed"));
+        self.packed_from("packed", ids, timeout).await
+    }
+
+    /// The same, but a server refuses that is about to delete the room.
+    pub async fn kept(&self, ids: &[EventId], timeout: Duration) -> Result<Vec<Pdu>, ClientError> {
+        self.packed_from("packed?kept=true", ids, timeout).await
+    }
+
+    async fn packed_from(
+        &self,
+        endpoint: &str,
+        ids: &[EventId],
+        timeout: Duration,
+    ) -> Result<Vec<Pdu>, ClientError> {
+        let request = self.syncing.client.post(self.name, self.path(endpoint));
         let request = request.bytes(pack_ids(ids.iter().copied())).lane(lane(ids.len() <= SMALL));
         let bytes = request.timeout(timeout).send().await?.bytes().await?;
         let (room, turn) = (self.room.clone(), self.syncing.checking.clone().acquire_owned().await);

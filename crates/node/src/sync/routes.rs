@@ -20,7 +20,7 @@ use super::heads::heads_for;
 use super::log::Reader;
 use super::{Syncing, TIMERS, idle_rooms, offer, redactions};
 use crate::errors::{HAS_LOST, MAY_HAVE_LOST, WANTS_OFFER, blocking};
-use crate::rooms::{is_resident, note_residents};
+use crate::rooms::{is_closed_for_deletion, is_resident, note_residents};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A reader of this many of the newest events is taken to be fetching a backlog, and not the whole
@@ -260,9 +260,17 @@ async fn serve_log(
     Ok(pack_ids(read(&room, &request, priority, list).await?))
 }
 
+#[derive(Deserialize)]
+struct PackedQuery {
+    /// The asker would delete its own copies on this answer.
+    #[serde(default)]
+    kept: bool,
+}
+
 async fn serve_packed(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
+    Query(PackedQuery { kept }): Query<PackedQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     if request.body.len() > MAX_EVENTS * size_of::<EventId>() {
@@ -288,6 +296,9 @@ async fn serve_packed(
     let place = places.map(|places| places.try_acquire()).transpose();
     let _place = place.map_err(|_| JobError::overloaded("too many transfers"))?;
     let copy = move |mut reader: Reader| {
+        if kept && is_closed_for_deletion(reader.room) {
+            return Err(JobError::unavailable("this server is about to delete the room"));
+        }
         // A room that is catching up hands over only to those that may be waiting for it.
         if let Err(gated) = reader.room.require_redactions()
             && !reader.is_replica

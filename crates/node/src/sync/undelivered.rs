@@ -31,8 +31,8 @@ enum Holders {
     /// The other servers with a joined user, where no known resident holds the room, as after a move or an import. Most may never
     /// have held it, so a silent one is taken to have what it has made.
     Unmet,
-    /// The residents and the joined replicas of a server without a user. It owes them what those replicas have made,
-    /// and these events, which members have handed to it. Residents need show it nothing, so a replica counts that has a
+    /// The residents and the replicas of a server without a user. It owes them what those replicas have made,
+    /// and these events, which members have handed to it. Residents need show it nothing, so a replica counts that has had a
     /// user, and thus guards those events itself.
     OfMirror(HashSet<EventId>),
 }
@@ -87,7 +87,8 @@ impl Syncing {
             Unshown::NoHolder => {
                 let former = removals.keys().cloned().collect();
                 let to_former = unshown_by(former, Holders::Former(removals)).await?.events();
-                [unshown_by(unmet, Holders::Unmet).await?.events(), to_former].concat()
+                [unshown_by(&residents | &unmet, Holders::Unmet).await?.events(), to_former]
+                    .concat()
             }
             unshown => unshown.events(),
         });
@@ -122,7 +123,7 @@ impl Syncing {
         for name in &names {
             let remote = Remote { syncing: self, room, name };
             requests
-                .push(async move { (name, remote.packed(asked, TIMERS.sync.sync_request).await) });
+                .push(async move { (name, remote.kept(asked, TIMERS.sync.sync_request).await) });
         }
         let (mut answers, mut silent) = (Answers::default(), BTreeSet::new());
         while let Some((name, answer)) = requests.next().await {
@@ -196,7 +197,7 @@ impl Receivers {
         let mut of_mirror = BTreeSet::new();
         let others = if residents.is_empty() { &unmet } else { &residents };
         if !joined.contains(own) && !others.is_empty() {
-            of_mirror.extend(replicas.iter().filter(|it| joined.contains(*it)).cloned());
+            of_mirror.extend(replicas.iter().filter(|it| room.present().has_had_user(it)).cloned());
             of_mirror.extend(others.iter().cloned());
         }
         Ok(Self { residents, unmet, removals, of_mirror })
@@ -249,13 +250,15 @@ async fn owed_after(
         shown.extend(made_by(&shown, &|origin, _| holding.contains(origin)));
         // Another server may have deleted the room, or lost it, and count on us. Residents need show nothing
         // to a server that has no user.
+        let is_replica = |origin: &str| replicas.iter().any(|it| *it == *origin);
         let is_in_our_care = |origin: &str, id| match &kind {
-            Holders::OfMirror(taken) => {
-                taken.contains(&id) || replicas.iter().any(|it| *it == *origin)
-            }
+            Holders::OfMirror(taken) => taken.contains(&id) || is_replica(origin),
             _ if *own == *origin => true,
-            Holders::Unmet => has_taken_part && lacking.contains(origin),
+            Holders::Unmet => {
+                has_taken_part && (lacking.contains(origin) || !joined.contains(origin))
+            }
             Holders::Residents if joined.contains(own.as_str()) => true,
+            Holders::Residents if is_replica(origin) => false,
             Holders::Residents | Holders::Former(_) => !joined.contains(origin),
         };
         let mut owed = made_by(&shown, &is_in_our_care);

@@ -32,7 +32,7 @@ pub enum Condition {
     PowerToRedact,
     /// A state event that was chosen in view of this entry under its key, and must replace no other.
     InPlaceOf(Option<EventId>),
-    /// A ban that is sent again, and that [cites](cite_renewed) the first one.
+    /// A ban that is sent again, and that cites the first one.
     Renews {
         /// The first ban.
         ban: EventId,

@@ -125,6 +125,10 @@ pub fn close_for_deletion(room: &mut LiveRoom) -> Arc<()> {
     closure
 }
 
+pub(crate) fn is_closed_for_deletion(room: &LiveRoom) -> bool {
+    room.door.closure.strong_count() > 0
+}
+
 /// The events that one source brings to one room, in a request or over a whole pull.
 ///
 /// A delivery keeps the events that the room has refused, and admits them after all if a later one
@@ -194,7 +198,7 @@ impl Delivery {
         room: &mut LiveRoom,
         event: Verified,
     ) -> Result<Result<Inserted, JobError>, JobError> {
-        if room.door.closure.strong_count() > 0 {
+        if is_closed_for_deletion(room) {
             return Ok(Err(JobError::unavailable("this server's operator is deleting the room")));
         }
         let (began, first, id) = (now().time, room.end(), event.id());
