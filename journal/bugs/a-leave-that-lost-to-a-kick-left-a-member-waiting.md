@@ -15,3 +15,5 @@ Residents could have allowed the leave as well. But a kicked server can write a 
 
 **Cost.** One more question to the witnesses for each that a removed member asks. Such a user can no longer read that room's history on this server.
 After its own leave a member asks for two minutes, and again after each start. A kick that is merged later leaves reads of that former room at 503 until then.
+
+**Still open.** A partition of over two minutes: `leave-that-loses-to-a-late-kick-ends-a-member-s-waiting` is expected to fail. Asking whenever a read of the last state gets 403 has not been tried.

@@ -22,3 +22,6 @@ The scenario `vanished-ban-pins-no-restarted-member`.
 
 **Still open.** The member stays stale if the holders go before it has the copies, or if their branch is longer than those. `vanished-ban-on-a-long-branch-pins-no-restarted-member` is expected to fail.
 A member on a room's notaries keeps no copies, since a notary may have been removed on that branch.
+`vanished-ban-pins-no-member-of-notaries` and `member-of-notaries-talks-on-although-its-state-event-s-parent-has-vanished` are expected to fail. A restart before the fetch also leaves a member without copies.
+
+**What failed.** A fetch that had failed was at first not repeated, as a model that tested the fix found: `vanished-ban-pins-no-member-whose-first-copy-has-failed`.

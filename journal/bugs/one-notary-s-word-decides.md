@@ -22,6 +22,12 @@ used to for 30 seconds. One lying notary can make a member's pages fail until it
 **What failed.** At first a join went on after three seconds without the second notary, and at once if that was down or lacked the join's parents. Liars can bring all of that about. Our reason was that a notary can forge the history too.
 But a forged history has a true state, on which every server with those events agrees, and a false statement has none. Two simulations demanded such a join. The one with liars now demands its refusal, and has two lying notaries where it needs a false join. In the one with partitions, the contact is a third notary.
 
+A model that tested the fix found three faults in it:
+
+- A reply without a time counted as absence, but a notary gives that for any parents from before its last start: `old-template-verifies-no-join-on-one-notary`. So a second notary that has left the room now costs the history too.
+- So did a proxy's 404: `proxy-s-404-verifies-no-join-on-one-notary`.
+- The lists of bans were merged in the order of their names, so a liar's million came first: `second-notary-s-long-list-stops-no-renewal`. Now the shortest list does. The liar's names are still looked up after it, and before any bans on heads that the demotion lacks.
+
 A threshold of two for the feed was reasoned through, and not built. It would end all sends on each side of a partition that parts the notaries.
 
 **What no fix can do.** Two keys in the create event may have one operator, and a room may have only one notary.

@@ -43,8 +43,11 @@ impl Member {
         sender: Option<&str>,
     ) -> Result<Vec<String>, MemberError> {
         let ask = |witness| self.ask_for_banned(witness, at, sender);
-        let lists = self.answers_of_enough(self.policy.threshold(), ask).await?;
-        Ok(BTreeSet::from_iter(lists.into_iter().flatten()).into_iter().collect())
+        let mut lists = self.answers_of_enough(self.policy.threshold(), ask).await?;
+        // A liar's names then delay an honest list by no more than its own length.
+        lists.sort_by_key(Vec::len);
+        let mut seen = BTreeSet::new();
+        Ok(lists.into_iter().flatten().filter(|user| seen.insert(user.clone())).collect())
     }
 
     /// All banned users, by one resident's word. In a heal all members ask, so the witnesses are spared.

@@ -10,6 +10,7 @@ use std::io;
 use futures::future::join_all;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
+use roomstate_protocol::Backoff;
 use roomstate_protocol::join::ChosenBy;
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
@@ -27,6 +28,7 @@ pub(super) async fn keep_copying(member: &Member) {
     // A notary may have been removed on the member's branch, and must then not be sent that.
     let is_exposed = member.chosen_by() == ChosenBy::Operator
         && member.witnesses().count() >= 2 * member.policy.threshold();
+    let mut pauses = Backoff::new(&TIMERS.feed.member_return);
     loop {
         member.until(|view| (is_exposed && !view.unspread.is_empty()).then_some(())).await;
         sleep(TIMERS.feed.member_hedge).await;
@@ -34,8 +36,18 @@ pub(super) async fn keep_copying(member: &Member) {
             |_: &Inner, _: &mut Database, it: &mut View| Ok(std::mem::take(&mut it.unspread));
         if let Ok(events) = member.write(take).await
             && !member.have_spread(&events).await
+            && Box::pin(member.copy(&events)).await.is_err()
         {
-            let _ = Box::pin(member.copy(&events)).await;
+            let put_back = |_: &Inner, _: &mut Database, view: &mut View| {
+                let newer = std::mem::replace(&mut view.unspread, events);
+                view.note_unspread(&newer);
+                Ok(())
+            };
+            let _ = member.write(put_back).await;
+            let pause = pauses.fail(&mut rand::rng());
+            sleep(pause).await;
+        } else {
+            pauses.reset();
         }
         sleep(TIMERS.feed.member_gap).await;
     }

@@ -99,11 +99,12 @@ impl Failure {
         matches!(self, Self::Refused(it) if it.status == 404 && it.errcode == "M_NOT_FOUND")
     }
 
-    /// Whether the server says that it has no part in the room, or none as a resident.
+    /// Whether the server says that it is no resident of the room. A proxy's 404 does not. Nor does
+    /// [`HasLeft`](Self::HasLeft), which a notary in the room also gives for parents from before its last start.
     pub(super) fn shows_absence(&self) -> bool {
-        matches!(self, Self::HasLeft | Self::Referred(_))
+        matches!(self, Self::Referred(_))
             || self.denies_holding()
-            || self.shows_only_matrix()
+            || matches!(self, Self::Refused(it) if it.errcode == "M_UNRECOGNIZED")
     }
 
     /// Whether a server that was sent a join says that it has not taken it.

@@ -15,6 +15,10 @@ fn naming(name: &'static str, script: Script) -> Script {
     Script { names: vec![name], ..script }
 }
 
+fn lacks_room() -> Failure {
+    Failure::Refused(Refusal { status: 404, errcode: "M_NOT_FOUND".into(), message: "no".into() })
+}
+
 fn with_notary(script: Script) -> World {
     World::default().server("n", script)
 }
@@ -82,7 +86,7 @@ fn a_helper_and_a_second_notary_cannot_outvote_the_contact_that_has_named_that_h
 fn a_contact_that_hides_a_notary_or_the_room_s_size_costs_no_wait_for_the_history() {
     for hidden in [vec![], vec!["dead"]] {
         for (dead, others) in [
-            (refusal(404), vec!["n"]),
+            (lacks_room(), vec!["n"]),
             (Failure::Unreachable("refused".into()), vec!["n", "second"]),
             (Failure::TimedOut, vec!["n", "second"]),
         ] {
@@ -104,8 +108,7 @@ fn the_notaries_stand_in_only_for_witnesses_that_say_that_they_lack_the_room() {
         let run = world.witness("w", witness).contact("c", resident(50)).run();
         (run.histories, run.ms / 1000)
     };
-    let absent = Refusal { status: 404, errcode: "M_NOT_FOUND".into(), message: "no".into() };
-    assert_eq!(run(failing(Failure::Refused(absent), resident(20))), (0, 0));
+    assert_eq!(run(failing(lacks_room(), resident(20))), (0, 0));
     assert_eq!(run(resident(3000)), (0, 3));
     for failure in [Failure::TimedOut, refusal(403), refusal(404), Failure::Invalid("bad".into())] {
         assert_eq!(run(failing(failure, resident(20))), (1, 15));
@@ -144,8 +147,9 @@ fn a_second_notary_is_waited_for_only_while_it_may_sign() {
     for (second, span_ms, histories) in [
         (resident(400), 400..500, 0),
         (resident(5000), 5000..5100, 0),
-        (failing(refusal(404), resident(20)), 0..100, 0),
-        (Script { is_out: true, ..resident(20) }, 0..100, 0),
+        (failing(lacks_room(), resident(20)), 0..100, 0),
+        (failing(refusal(404), resident(20)), 1000..1300, 1),
+        (Script { is_out: true, ..resident(20) }, 1000..1300, 1),
         (failing(refusal(403), resident(20)), 1000..1300, 1),
         (failing(Failure::Unreachable("refused".into()), resident(20)), 1000..1300, 1),
         (failing(Failure::TimedOut, resident(20)), 15_000..15_300, 1),
