@@ -15,6 +15,7 @@
 ## After a lost disk
 
 The row was on one disk, while the closing of the invite was copied. It is now a copied table, and has its copies before the invite is closed. Without them the request gets 429, and the invite stays open for the retry.
-A disk can still go between the two steps. So each offer first closes the invites that had come by the time of the decline, and only a later delivery is a new question.
+A disk can still go between the two steps. So each offer first closes the very deliveries that were declined, and a later one is a new question.
+At first those were chosen by time, and a tester showed that a clock which is put back then deletes a new invite (`owed-decline-closes-no-later-invite`).
 
 The scenarios are `owed-decline-outlasts-a-lost-disk` and `decline-is-not-confirmed-from-one-disk`. It costs one more round to the replicas, and a decline with both the inviter and the replicas down has to be repeated.

@@ -11,3 +11,8 @@
 **Test.** `move-gives-no-stranger-a-name` in `tools/known-issues`.
 
 **Cost.** After a move, users get their names back through `client.returned_names`. A folder that an earlier version has moved has no such note.
+
+## A key that another tool has made
+
+The same model found that a move to a new machine started no probation if the key's file showed no earlier run, as one in Synapse's format does not. Now every new folder with imported rooms starts one.
+The scenario is `move-under-a-key-of-another-tool-gives-no-stranger-a-name`. So the accounts of a server that has only imported rooms are on probation too.

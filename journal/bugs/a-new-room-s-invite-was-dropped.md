@@ -16,3 +16,8 @@ so a later one got a room that was in use, and the invited user read its history
 `room-can-be-made-although-an-invited-user-s-server-is-gone` guard against the earlier attempt.
 
 **Cost.** A `createRoom` with invites takes one more round to the replicas. A dead server is asked every five minutes for a week, for up to 1,024 invites of one user. The room's users do not see an owed invite, and its user reads the history that any invited user may.
+
+## What a tester of this fix found
+
+- An invite that waited for a slow server's signature replaced a ban and an unban from meanwhile. The entry is now looked at again once the signature has come: `slow-owed-invite-undoes-no-ban`.
+- The retry of a kick that had lacked its copies got 403, although it had taken the invite back: `retried-kick-of-an-owed-invite-succeeds`.

@@ -64,6 +64,7 @@ def move_gives_no_stranger_the_rooms_of_a_space():
     require_no_stranger(it.server, inner, it.contact)
 
 
+@must_hold
 def move_under_a_key_of_another_tool_gives_no_stranger_a_name():
     """The signing key was not made by roomstate. The server moves as events to a new machine, and takes only that key along.
     Whoever then registers Ada's name must not read her closed room. In the control roomstate has made the key."""

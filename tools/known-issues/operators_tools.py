@@ -56,6 +56,7 @@ def require_kept(room, event, deleting, absent):
         eventually(10, lambda: require(absent.event(room, event).status == 200, "an acknowledged message is on no server"))
 
 
+@must_hold
 def move_gives_no_stranger_an_invite():
     """Ada is invited to Bob's closed room. Their server is moved as events. Whoever then registers her name with the common token
     must not read that room. In the control she has accepted before the move."""

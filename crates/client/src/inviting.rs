@@ -30,7 +30,8 @@ pub(crate) async fn take_back(
     let owed = &api.owed_invites;
     let is_owed = || owed.wish_for(room_id, target).is_some_and(|it| it.sender == sender);
     // A retry finds the row gone, while that change may lack its copies.
-    if !is_owed() && !owed.table.is_unacknowledged(room_id) {
+    let is_retry = owed.table.is_unacknowledged(room_id);
+    if !is_owed() && !is_retry {
         return Ok(false);
     }
     let _turn = owed.turns.take_at(&[room_id, target]).await;
@@ -38,7 +39,7 @@ pub(crate) async fn take_back(
     if was_owed {
         owed.end(room_id, target).await?;
     }
-    owed.table.acknowledge(room_id).await.map(|()| was_owed)
+    owed.table.acknowledge(room_id).await.map(|()| was_owed || is_retry)
 }
 
 /// Goes on with the invites that a restart has interrupted.

@@ -13,9 +13,7 @@ use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
 
 use super::{Handshake, Residents, approved, is_in};
-use crate::invites::{
-    Invite, MAX_CONTENT_BYTES, age_of, close_invites, close_received_by, notices,
-};
+use crate::invites::{Invite, MAX_CONTENT_BYTES, age_of, close_deliveries, close_invites, notices};
 use crate::{Change, MEMBER, Matrix, membership_of};
 
 /// Beyond this many, the inviter that is owed most loses its oldest.
@@ -27,6 +25,9 @@ struct Decline {
     user_id: String,
     /// The invites, and the joins that were never verified.
     ends: Vec<EventId>,
+    /// The open invites that its user has seen.
+    #[serde(default)]
+    deliveries: Vec<(EventId, i64)>,
     /// The inviter comes first.
     takers: Vec<ServerName>,
     content: String,
@@ -59,6 +60,7 @@ pub(crate) async fn close_and_owe(
         room_id: room_id.clone(),
         user_id: user.into(),
         ends,
+        deliveries: invites.iter().map(Invite::delivery).collect(),
         takers: failures.iter().map(|it| it.0.clone()).collect(),
         content: if content.len() <= MAX_CONTENT_BYTES { content } else { "{}" }.into(),
         owed_since_ts: now_ms(),
@@ -109,7 +111,7 @@ async fn keep_offering(matrix: Matrix, decline: Decline) {
 impl Decline {
     /// Closes what it turns down. A crash or a lost disk can leave that open.
     async fn close(&self, matrix: &Matrix) -> Result<(), MatrixError> {
-        close_received_by(matrix, (&self.room_id, &self.user_id), self.owed_since_ts).await?;
+        close_deliveries(matrix, (&self.room_id, &self.user_id), &self.deliveries).await?;
         Ok(matrix.joins.give_up_unverified(&self.room_id, &self.user_id, &self.ends).await?)
     }
 
@@ -235,6 +237,7 @@ mod tests {
             room_id: "!room:a".into(),
             user_id: "@bo:b".into(),
             ends: Vec::new(),
+            deliveries: Vec::new(),
             takers: vec![if ts < 3 { "honest" } else { "junk" }.into()],
             content: "{}".into(),
             owed_since_ts: ts,

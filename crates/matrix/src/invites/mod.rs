@@ -163,6 +163,11 @@ impl Invite {
         age_of(self.received_ts) < Timers::DEFAULT.matrix.matrix_invite
     }
 
+    /// Tells it from another invite, and from itself when it is delivered again.
+    pub(crate) fn delivery(&self) -> (EventId, i64) {
+        (self.event_id, self.received_ts)
+    }
+
     /// Whether two copies differ in nothing.
     pub fn is_like(&self, other: &Self) -> bool {
         serde_json::to_vec(self).ok() == serde_json::to_vec(other).ok()
@@ -462,14 +467,14 @@ pub(crate) async fn close_invites(
     forget(matrix, matrix.invites.of(room_id, user)).await
 }
 
-/// The same for those that had come by some time of our own clock.
-pub(crate) async fn close_received_by(
+/// The same for certain [deliveries](Invite::delivery).
+pub(crate) async fn close_deliveries(
     matrix: &Matrix,
     (room_id, user): (&RoomId, &str),
-    ts: i64,
+    deliveries: &[(EventId, i64)],
 ) -> Result<(), MatrixError> {
     let mut invites = matrix.invites.of(room_id, user);
-    invites.retain(|it| it.received_ts <= ts);
+    invites.retain(|it| deliveries.contains(&it.delivery()));
     forget(matrix, invites).await
 }
 

@@ -20,7 +20,7 @@ pub(crate) async fn invite(
     planner: Option<&Planner>,
     invited: &str,
 ) -> Result<Pdu, MatrixError> {
-    let key = matrix.signing_key().clone();
+    let (key, condition) = (matrix.signing_key().clone(), draft.condition);
     let planned = match planner {
         Some(planner) => Some(planner.event_in(room, Priority::Live, draft.clone()).await?),
         None => None,
@@ -47,6 +47,14 @@ pub(crate) async fn invite(
     let event = roomstate_node::policy::with_signature(room, event).await?;
     let event = deliver(matrix, invited, &event, &preview).await?;
     // The invited server has taken as long as it liked.
+    if let Condition::InPlaceOf(expected) = condition {
+        let user = event.state_key().unwrap_or_default().to_owned();
+        let look = move |room: &mut LiveRoom| {
+            let state = room.present().state()?;
+            (room.get(state, MEMBER, &user) == expected).then_some(()).ok_or(JobError::Outdated)
+        };
+        room.run(Priority::Live, look).await?;
+    }
     let saved = matrix.author.save_unless_overtaken(room, event).await?;
     let reason = "the invite would undo changes that came while it was being signed";
     Ok(saved.ok_or_else(|| match planner {
