@@ -39,22 +39,24 @@ It also undid `accept-loss` by handing over the withheld parent, since the dismi
 
 ## An event that Synapse dropped
 
-If no demotion waits, an event is acknowledged. Synapse dropped it if it had purged its parents, and got it only once the gap was crossed. A refusal was no way out, since any follower can claim to lack our events.
+**Still open.** If no demotion waits, an event is acknowledged. Synapse drops it if it has purged its parents, and gets it only once the gap is crossed: `message-behind-a-purged-gap-arrives-or-is-refused`.
+Any follower can claim to lack our events, so a refusal for that would let it silence us.
 
-**Fix.** Synapse fetches the parents of a pushed event only if that is deeper than its purge, and nothing checks a depth. So the [dummy event that cites a dropped one](events-whose-parents-synapse-had-purged-never-arrived.md)
-is now deeper than that server's waiting events. It is not sent while any demotion waits, even a dismissed one, or before the gap has been searched for those.
+**What failed.** Synapse fetches the parents of a pushed event only if that is deeper than its purge, and nothing checks a depth. So we made the [dummy event that cites a dropped one](events-whose-parents-synapse-had-purged-never-arrived.md)
+deeper than that server's waiting events, unless a demotion waited. The message arrived. But a model that attacked the fix had Synapse's merge undo a join, a ban and an invite: the search for demotions skips some servers,
+and plain users' entries can be reset too. Those are the scenarios of `tools/known-issues/deep_dummies.py`.
 
-**Test.** The scenario `message-behind-a-purged-gap-arrives-or-is-refused`.
-
-**Cost.** The first event behind such a gap arrives after it was dropped once, some seconds late. An event that was acknowledged before a demotion came to light waits until the gap is crossed.
+Doing it only for a gap without any state event passed them all, and delivered in four seconds. It was undone as well. Once Synapse has our branch it merges all our later messages, which could reset what comes later in the same gap.
 
 ## A member's message
 
 A witness took a member's event without any of those checks, and passed it on to Synapse.
 
 **Fix.** It puts a new event off for the same reasons as its own. That alone would only delay the reset, since the member offers its event until the gap is gone. So in a room that has put one off, or has an assumption,
-the witness also refuses an event that would undo a later entry. Doing that in every room would cost a merge for each late event, and was not built.
+the witness also refuses an event whose fork would undo a later entry. It refuses no restriction for that: at first it did, and a moderator could dodge its ban (`moderator-cannot-dodge-a-member-s-ban`). Doing that in every room would cost a merge for each late event, and was not built.
 
 **Test.** The scenario `member-s-message-behind-a-gap-lifts-no-ban`. Its gap is purged, so before the fix the message was acknowledged and never arrived.
 
 **Cost.** Members fall silent with their witnesses. A witness that restarts after a gap was filled takes the event like any late one.
+
+**Still open.** A member's parents never move beyond a crossed gap. If their fork would reset state, all its messages are refused until it joins again as a resident: `member-speaks-again-beyond-a-gap`.

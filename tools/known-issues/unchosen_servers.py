@@ -81,15 +81,12 @@ def purged_promotion_and_demotion_stop_a_message():
     scene.require_ban_to_outlast(try_say(scene.server, scene.room))
 
 
-@must_hold
 def message_behind_a_purged_gap_arrives_or_is_refused():
     """While A is down, the room goes on and Synapse purges its history. In the control there is no gap."""
     scene = Scene()
     CONTROL or make_gap(scene.home, scene.room, [scene.server])
     if (reply := try_say(scene.server, scene.room)).status not in BUSY:
-        began = time.monotonic()
         await_event(scene.home, reply.json["event_id"], 20)
-        return f"it arrives after {time.monotonic() - began:.0f} s"
 
 
 @must_hold

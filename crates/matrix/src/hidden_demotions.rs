@@ -7,7 +7,7 @@ use std::sync::Arc;
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_node::rooms::{demotions_among, may_hide_demotion};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Source};
+use roomstate_node::{LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
 use roomstate_room::assumed::Unchecked;
@@ -45,14 +45,6 @@ pub(super) async fn fetch(matrix: Matrix, room: RoomHandle, holder: ServerName) 
         }
     }
     sleep(pause).await;
-}
-
-/// Whether a server's gap could hide a demotion, and has yet to be searched.
-pub(super) fn may_remain(room: &mut LiveRoom, name: &ServerName) -> Result<bool, JobError> {
-    let Some(at) = may_hide_demotion(room, name)? else { return Ok(false) };
-    let Answer::Waiting { missing } = room.answer(&at)? else { return Ok(false) };
-    let seen = room.slot::<Looks>().0.0.get(name).and_then(|it| it.try_lock().ok());
-    Ok(seen.is_none_or(|seen| missing.iter().any(|id| !seen.contains(id))))
 }
 
 async fn offer(history: RemoteHistory<'_>, at: EventId) -> Result<(), ClientError> {

@@ -119,7 +119,7 @@ pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Res
     if !room.summary().has_assumptions {
         return Ok(());
     }
-    cite(matrix, room, room.run(Priority::Bulk, choose).await?, None).await
+    cite(matrix, room, room.run(Priority::Bulk, choose).await?).await
 }
 
 /// The last events before the gap at `crossed` that a source has not shown, if merging them is harmless.

@@ -5,15 +5,11 @@ use std::collections::HashSet;
 
 use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_node::renewal::renew_before_merge;
-use roomstate_node::rooms::demotions_among;
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
 use crate::roster::LOOK_BACK;
-use crate::{Matrix, RemoteHistory, fetch_missing, hidden_demotions};
-
-/// A full inbox drops events too. Only one that was made behind a gap is cited after fewer sendings.
-const SENDINGS_BEFORE_CITING: u32 = 3;
+use crate::{Matrix, RemoteHistory, fetch_missing};
 
 /// The events that such dummy events have cited since the room was loaded.
 #[derive(Default)]
@@ -25,12 +21,7 @@ pub(super) async fn cite_dropped(
     room: &RoomHandle,
     name: ServerName,
     id: EventId,
-    sendings: u32,
 ) -> Result<(), JobError> {
-    let is_early = sendings < SENDINGS_BEFORE_CITING;
-    if is_early && room.summary().waiting == 0 {
-        return Ok(());
-    }
     let read = move |room: &mut LiveRoom| {
         if room.position(&id).is_none() || room.slot::<Cited>().0.0.contains(&id) {
             return Ok(None);
@@ -45,27 +36,17 @@ pub(super) async fn cite_dropped(
         return Ok(());
     };
     let history = RemoteHistory { matrix, room, holder: &name };
-    let tips = history.forward_extremities(&users).await.unwrap_or_default().0;
-    let unknown = {
-        let tips = tips.clone();
-        move |room: &mut LiveRoom| Ok(Vec::from_iter(tips.into_iter().filter(|it| !room.holds(it))))
-    };
-    let unknown = room.run(Priority::Bulk, unknown).await?;
-    if !unknown.is_empty() {
-        // They may have a gap, which the next try sees.
-        fetch_missing(matrix.clone(), room.clone(), name, unknown).await;
-        return Ok(());
-    }
-    let (resolved, depth) =
-        room.run(Priority::Bulk, move |room| depths_reached(room, &name, &tips)).await?;
-    if depth < Some(event.depth()) || is_early && resolved >= Some(event.depth()) {
+    let tips = known_tips(history, &users).await?;
+    let is_blind = has_left && tips.is_empty();
+    let depth = room.run(Priority::Bulk, move |room| depth_reached(room, &name, &tips)).await?;
+    if is_blind || depth < Some(event.depth()) {
         return Ok(());
     } else if has_left {
         return fetch_parents_of(matrix, room, event, depth).await;
     }
     renew_before_merge(&matrix.author, room, id).await?;
     let harmless = room.run(Priority::Bulk, move |room| harmless_among(room, vec![id])).await?;
-    cite(matrix, room, harmless, depth).await
+    cite(matrix, room, harmless).await
 }
 
 /// Has the follower fetch an event's parents, once none of our users is left who could cite the event itself.
@@ -84,42 +65,51 @@ async fn fetch_parents_of(
     Ok(())
 }
 
-/// How deep a follower has built, or its `tips` lie: in what has resolved here, and with what waits behind a gap. That
-/// counts only if no demotion is in the gap, since the follower's merge would undo what the demoted user has done there.
-fn depths_reached(
+/// A follower's forward extremities, or none unless all have resolved here. Behind a gap, nothing tells what its merge
+/// with an old event would undo.
+async fn known_tips(
+    history: RemoteHistory<'_>,
+    users: &[String],
+) -> Result<Vec<EventId>, JobError> {
+    let RemoteHistory { matrix, room, holder } = history;
+    let tips = history.forward_extremities(users).await.unwrap_or_default().0;
+    for &tip in &tips {
+        let look = move |room: &mut LiveRoom| {
+            Ok((room.holds(&tip), room.position(&tip).is_some() && !room.is_outlier(&tip)))
+        };
+        let (is_held, has_resolved) = room.run(Priority::Bulk, look).await?;
+        if !is_held {
+            fetch_missing(matrix.clone(), room.clone(), holder.clone(), vec![tip]).await;
+        }
+        if !has_resolved {
+            return Ok(Vec::new());
+        }
+    }
+    Ok(tips)
+}
+
+/// How deep a follower has built, or its `tips` lie.
+fn depth_reached(
     room: &mut LiveRoom,
     name: &ServerName,
     tips: &[EventId],
-) -> Result<(Option<u64>, Option<u64>), JobError> {
+) -> Result<Option<u64>, JobError> {
     let is_theirs = |it: &_| server_of(room.sender_at(*it)) == Some(name);
     let newest = room.end().back(LOOK_BACK).until(room.end()).rev().find(is_theirs);
-    let mut resolved = None;
-    for position in Vec::from_iter(tips.iter().filter_map(|id| room.position(id)).chain(newest)) {
-        resolved = resolved.max(Some(room.event_at(position)?.depth()));
-    }
-    let mut deepest = resolved;
-    for id in Vec::from_iter(room.waiting()) {
-        let event = room.held(&id)?;
-        deepest =
-            deepest.max((*name == *event.origin() || tips.contains(&id)).then(|| event.depth()));
-        if !demotions_among(room, vec![event])?.is_empty() {
-            return Ok((resolved, resolved));
-        }
-    }
-    Ok((resolved, if hidden_demotions::may_remain(room, name)? { resolved } else { deepest }))
+    let mut ids = tips.iter().copied().chain(newest.map(|it| room.id_at(it)));
+    ids.try_fold(None, |deepest, id| Ok(Some(room.held(&id)?.depth()).max(deepest)))
 }
 
-/// Sends a dummy event that cites these, if there are any, and that is deeper than `depth`.
+/// Sends a dummy event that cites these, if there are any.
 pub(crate) async fn cite(
     matrix: &Matrix,
     room: &RoomHandle,
     ids: Vec<EventId>,
-    depth: Option<u64>,
 ) -> Result<(), JobError> {
     if ids.is_empty() {
         return Ok(());
     }
-    matrix.author.merge(room, ids.clone(), depth).await?;
+    matrix.author.merge(room, ids.clone()).await?;
     note_cited(room, ids).await
 }
 

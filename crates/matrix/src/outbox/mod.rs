@@ -201,12 +201,12 @@ impl Sender {
             if checking.is_empty() && !work.to_check.is_empty() {
                 checking.spawn(self.checker.clone().check(work.to_check));
             }
-            if let Some((id, sendings)) = work.dropped
+            if let Some((id, _)) = work.dropped
                 && work.to_send.iter().any(|it| it.0 == id)
                 && std::mem::replace(&mut dropped, work.dropped) != work.dropped
             {
                 let Checker { matrix, name, .. } = &self.checker;
-                let _ = citing::cite_dropped(matrix, &room, name.clone(), id, sendings).await;
+                let _ = citing::cite_dropped(matrix, &room, name.clone(), id).await;
             }
             if !work.to_send.is_empty() {
                 news = self.send(work.to_send).await.map(|sent| News { sent, ..News::default() });

@@ -98,9 +98,13 @@ impl Owed {
         self.entries.iter().filter(is_first_try).map(|it| it.id)
     }
 
-    /// The first of them that the follower has dropped every time, and how often that was.
+    /// The first of them that the follower has dropped every time, after enough tries for an inbox that was full.
     pub fn first_dropped(&self) -> Option<(EventId, u32)> {
-        self.entries.iter().find(|it| it.is_lacking).map(|it| (it.id, it.sendings))
+        let mut lacking = self.entries.iter().filter(|it| it.is_lacking);
+        lacking
+            .next()
+            .filter(|it| it.sendings >= SENDINGS_BESIDE_A_HOLE)
+            .map(|it| (it.id, it.sendings))
     }
 
     pub fn given_up(&self) -> impl ExactSizeIterator<Item = EventId> {

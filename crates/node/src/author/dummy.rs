@@ -7,12 +7,12 @@
 //! nothing else would merge those.
 
 use rand::Rng;
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu};
 use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
 use super::signer::Signer;
-use super::{Author, draft_of, uncertified};
+use super::{Author, uncertified};
 use crate::policy_server::Need;
 use crate::rooms::idle;
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
@@ -31,14 +31,8 @@ impl Author {
         }
     }
 
-    /// Sends a dummy event that has some of these forward extremities among its parents. It is also
-    /// deeper than `depth`.
-    pub async fn merge(
-        &self,
-        room: &RoomHandle,
-        mut heads: Vec<EventId>,
-        depth: Option<u64>,
-    ) -> Result<(), JobError> {
+    /// Sends a dummy event that has some of these forward extremities among its parents.
+    pub async fn merge(&self, room: &RoomHandle, mut heads: Vec<EventId>) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         until_allowed(room).await?;
         heads.truncate(MAX_PREV_EVENTS / 2);
@@ -52,13 +46,7 @@ impl Author {
             parents.dedup();
             room.require_merged(&parents, key.server().into())?;
             let senders = room.present().dummy_senders()?;
-            let mut unsigned = room.present().draft_dummy(senders, parents)?;
-            if depth >= Some(unsigned.depth()) {
-                let deeper =
-                    draft_of(&unsigned).on(room.room_id(), unsigned.prev_events().into(), depth);
-                let deeper = Template { auth_events: unsigned.auth_events().into(), ..deeper };
-                unsigned = deeper.build_for_sending(room.version())?;
-            }
+            let unsigned = room.present().draft_dummy(senders, parents)?;
             signer.admit(room, unsigned).map(drop)
         };
         self.run_signing(room, (Priority::Live, true), Need::Optional, merge).await

@@ -18,7 +18,8 @@ use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
-pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, supersedes, would_undo};
+use self::overtaken::would_undo;
+pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, fork_resets, supersedes};
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::{Transaction, Turns};
 use self::signer::Signer;
@@ -465,6 +466,10 @@ pub fn already_sent(
     let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
     require_current(room, Act::Send(draft))?;
+    // The entry is another user's, and may be large.
+    if matches!(draft.condition, Condition::Renews { stands: true, .. }) {
+        return Ok(None);
+    }
     let state = room.present().state_with_own()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let event = room.held(&id)?;

@@ -25,11 +25,11 @@ pub(crate) const SUPERSEDED: &str =
     "that entry has changed while the request was on its way, and it would undo that change";
 
 /// Whether a state event that `planned` could have descended from would be lost.
-pub(crate) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+pub(super) fn would_undo(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
     let (last_parent, entry) = (last_parent_of(room, planned), merged_entry(room, planned)?);
     Ok(gives_way_to(room, planned, entry)?
         || forbids_later(room, planned, last_parent)?
-        || fork_resets(room, planned, last_parent)?)
+        || fork_resets(room, planned)?)
 }
 
 /// Whether `planned` is of a kind that can forbid a user's messages.
@@ -130,11 +130,8 @@ fn last_parent_of(room: &LiveRoom, event: &Pdu) -> Position {
 }
 
 /// Whether a later entry is lost at the merge of the present with the parents of `planned`.
-fn fork_resets(
-    room: &mut LiveRoom,
-    planned: &Pdu,
-    last_parent: Position,
-) -> Result<bool, JobError> {
+pub(crate) fn fork_resets(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+    let last_parent = last_parent_of(room, planned);
     // Nothing is lost unless one state event has come after another.
     if accepted_after(room, last_parent).filter(|&it| room.key_at(it).is_some()).nth(1).is_none() {
         return Ok(false);

@@ -2,8 +2,8 @@
 
 use roomstate_event::Pdu;
 
-use crate::author::{draft_of, would_undo};
-use crate::rooms::{Act, require_current};
+use crate::author::{draft_of, fork_resets};
+use crate::rooms::{Act, require_current, restricts};
 use crate::{JobError, LiveRoom};
 
 /// The most entries in which a member's heads may differ, if it makes us resolve them.
@@ -14,19 +14,24 @@ pub(super) const MAX_NEW_CONFLICT: usize = 1 << 15;
 struct HasPutOff(bool);
 
 /// Puts a new event off while the room's present is known to be old. Its member offers it until the gap is filled or
-/// crossed, and then it is refused if it would undo what has come.
+/// crossed, and then it is refused if it would undo what has come. A restriction is not, or its target could dodge it for ever.
 pub(super) fn require_no_reset(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
     let current = require_current(room, Act::TakeFromMember(&draft_of(event)));
     room.slot::<HasPutOff>().0.0 |= current.is_err();
     current?;
     let has_had_gap = room.slot::<HasPutOff>().0.0 || room.first_assumed().is_some();
     // The door refuses an event whose past is lacking, and charges for a large merge.
-    if !has_had_gap || event.prev_events().iter().any(|id| room.position(id).is_none()) {
+    if !has_had_gap
+        || restricts(event)
+        || event.prev_events().iter().any(|id| room.position(id).is_none())
+    {
         return Ok(());
     }
     let heads = [&room.present().parents()?, event.prev_events()].concat();
-    match !room.is_merge_above(&heads, MAX_NEW_CONFLICT)? && would_undo(room, event)? {
-        true => Err(JobError::forbidden("it would undo changes that your server has not seen yet")),
+    match !room.is_merge_above(&heads, MAX_NEW_CONFLICT)? && fork_resets(room, event)? {
+        true => Err(JobError::forbidden(
+            "it would undo changes that your server has not seen yet. If that lasts, its operator can join the room again as a resident, with `assume.from`",
+        )),
         false => Ok(()),
     }
 }

@@ -14,7 +14,7 @@ use super::{Inner, Member, MemberError, TIMERS, View, own_copies, transactions};
 use crate::author::retries::{self, Transaction};
 use crate::author::{Planner, SUPERSEDED, can_be_superseded, sign_alone};
 use crate::policy_server::{MAX_SIGNINGS, Need, OUTPACED};
-use crate::rooms::{cite_renewed, membership_of};
+use crate::rooms::{cite_renewed, membership_of, restricts};
 use crate::{Condition, Draft};
 
 const MEMBER: &str = "m.room.member";
@@ -241,7 +241,15 @@ impl Member {
             Err(rule) => return Err(MemberError::Forbidden(rule.to_string())),
         };
         if let Condition::Renews { ban, stands: false } = draft.condition {
-            cite_renewed(&Box::pin(self.any_event(ban)).await?, &entries, &mut auth_events);
+            let first = Box::pin(self.any_event(ban)).await?;
+            let entry = entries
+                .iter()
+                .find(|it| it.event_type() == MEMBER && it.state_key() == first.state_key());
+            cite_renewed(
+                (ban, first.auth_events()),
+                entry.map(|it| (it.id(), restricts(it))),
+                &mut auth_events,
+            );
         }
 
         let parents = Box::pin(self.parents_for(&view, &entries, unmerged_join)).await?;

@@ -114,12 +114,13 @@ pub(super) async fn was_dropped(
 /// The entry as `sender` sends it again, in place of the `present` one. A setting that has come without its content cannot be.
 pub(super) fn renewal_of(entry: &Pdu, present: Option<&Pdu>, sender: &str) -> Option<Draft> {
     // Nobody can lift a ban that has been dropped, and its user must not put the new one off by changing its name.
-    let condition = match is_ban(entry) {
-        true => Condition::Renews { ban: entry.id(), stands: present.is_some_and(is_ban) },
+    let (stands, is_ban) = (present.is_some_and(|it| it.id() == entry.id()), is_ban(entry));
+    let condition = match is_ban {
+        true => Condition::Renews { ban: entry.id(), stands },
         false => Condition::InPlaceOf(present.map(Pdu::id)),
     };
     let draft = Draft { sender: sender.into(), condition, ..draft_of(entry) };
-    if !is_ban(entry) {
+    if !is_ban {
         return entry.is_whole().then_some(draft);
     }
     let reason = json::get(entry.content(), "reason").and_then(json::string);

@@ -305,7 +305,9 @@ impl Pass<'_> {
         for entry in &entries {
             let present = present.iter().find(|it| key_of(it) == key_of(entry));
             let entry = match present {
-                Some(present) if self.removal.endangers(present) => present,
+                Some(present) if present.id() == entry.id() || self.removal.endangers(present) => {
+                    present
+                }
                 Some(present) if !was_dropped(self.view, entry, present).await? => continue,
                 _ => entry,
             };

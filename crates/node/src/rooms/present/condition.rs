@@ -6,7 +6,7 @@ use roomstate_room::{Power, Reach};
 
 use super::acl;
 use crate::rooms::levels::Levels;
-use crate::rooms::{membership_of, restricts};
+use crate::rooms::membership_of;
 
 pub(crate) const ACL: &str = "m.room.server_acl";
 const MEMBER: &str = "m.room.member";
@@ -103,14 +103,17 @@ impl Condition {
     }
 }
 
-/// Puts a `ban` among the `auth_events` of its renewal, in place of its user's entry among those `cited`, which a state
-/// reset may have left there. Of two bans that are in conflict, the one with less power wins unless the other cites it.
-/// So does a kick, which therefore stays unless the ban has replaced it.
-pub(crate) fn cite_renewed(ban: &Pdu, cited: &[Pdu], auth_events: &mut Vec<EventId>) {
-    let entry = entry(cited, MEMBER, ban.state_key().unwrap_or_default());
-    if entry.is_none_or(|it| !restricts(it) || ban.auth_events().contains(&it.id())) {
-        auth_events.retain(|id| Some(*id) != entry.map(Pdu::id));
-        auth_events.push(ban.id());
+/// Puts a `ban` among the `auth_events` of its renewal, in place of its user's `entry`, which a state reset may have left
+/// there. Of two bans that are in conflict, the one with less power wins unless the other cites it. So does a kick, which
+/// therefore stays unless it is among the events that the ban cites. The entry comes with whether it restricts.
+pub(crate) fn cite_renewed(
+    (ban, cited): (EventId, &[EventId]),
+    entry: Option<(EventId, bool)>,
+    auth_events: &mut Vec<EventId>,
+) {
+    if entry.is_none_or(|(id, restricts)| !restricts || cited.contains(&id)) {
+        auth_events.retain(|id| Some(*id) != entry.map(|it| it.0));
+        auth_events.push(ban);
     }
 }
 
@@ -216,7 +219,8 @@ mod tests {
             let auth_events = Vec::from_iter(is_replaced.then(|| kick.id()));
             let ban = built(Template { auth_events, ..crate::rooms::test_room::ban(USER) });
             let mut ids = Vec::from_iter(entry.map(Pdu::id));
-            cite_renewed(&ban, &Vec::from_iter(entry.cloned()), &mut ids);
+            let entry = entry.map(|it| (it.id(), crate::rooms::restricts(it)));
+            cite_renewed((ban.id(), ban.auth_events()), entry, &mut ids);
             assert_eq!(ids, [if cites_ban { ban.id() } else { kick.id() }]);
         }
     }

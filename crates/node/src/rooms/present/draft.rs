@@ -2,7 +2,7 @@
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, json, server_of};
 use roomstate_federation::{now, now_ms};
-use roomstate_room::{Position, StateId, is_restriction};
+use roomstate_room::{Effect, Position, StateId, is_restriction};
 
 use super::condition::{Condition, Unwanted, cite_renewed, require_harmless};
 use super::{Joiner, Present, held};
@@ -107,8 +107,15 @@ impl Present<'_> {
             event = self.draft_on_entry(event.prev_events().into(), entry, kick)?;
         }
         match condition {
-            Condition::RulesAlone => {}
-            Condition::InPlaceOf(_) | Condition::Renews { .. } => {
+            Condition::RulesAlone | Condition::Renews { stands: false, .. } => {}
+            Condition::Renews { ban, stands: true } => {
+                if self.id_in_force(event.event_type(), event.state_key().unwrap_or_default())?
+                    != Some(ban)
+                {
+                    return Err(JobError::Outdated);
+                }
+            }
+            Condition::InPlaceOf(_) => {
                 let entry =
                     self.entry_in_force(event.event_type(), event.state_key().unwrap_or_default())?;
                 condition.require(
@@ -136,12 +143,16 @@ impl Present<'_> {
         event_type: &str,
         key: &str,
     ) -> Result<Option<Pdu>, JobError> {
+        self.id_in_force(event_type, key)?.map(|id| held(self.room, &id)).transpose()
+    }
+
+    fn id_in_force(&mut self, event_type: &str, key: &str) -> Result<Option<EventId>, JobError> {
         let (state, unmerged) = (self.state_with_own()?, self.restricting_entries()?);
         let restriction = self.room.positions_of(event_type, key, unmerged.into_iter()).pop();
         let id = restriction
             .map(|it| self.room.id_at(it))
             .or_else(|| self.room.get(state, event_type, key));
-        id.map(|id| held(self.room, &id)).transpose()
+        Ok(id)
     }
 
     /// Refuses unless an event meets a condition by the entries that it cites, with a `newer` one in place of its like.
@@ -253,10 +264,21 @@ impl Present<'_> {
         let mut template = draft.on(self.room.room_id(), prev_events, depth);
         let version = self.room.version();
         template.auth_events = self.room.auth_events_for(state, &template.build(version)?);
-        if let Condition::Renews { ban, .. } = condition {
-            let cited = template.auth_events.iter().map(|id| held(self.room, id));
-            let cited = cited.collect::<Result<Vec<_>, _>>()?;
-            cite_renewed(&held(self.room, &ban)?, &cited, &mut template.auth_events);
+        // No event is read, since a moderator's bans may be large.
+        if let Condition::Renews { ban, .. } = condition
+            && let Some(position) = self.room.position(&ban)
+        {
+            let cited = self.ids(&Vec::from_iter(self.room.auth_events_at(position)));
+            let user = template.state_key.as_deref().unwrap_or_default();
+            let entry = self.room.get(state, "m.room.member", user).map(|id| {
+                (
+                    id,
+                    self.room
+                        .position(&id)
+                        .is_some_and(|it| self.room.effect_at(it) == Effect::Restricts),
+                )
+            });
+            cite_renewed((ban, &cited), entry, &mut template.auth_events);
         }
         Ok((template.build_for_sending(version)?, state))
     }
@@ -264,8 +286,6 @@ impl Present<'_> {
 
 #[cfg(test)]
 mod tests {
-    use roomstate_room::Effect;
-
     use super::*;
     use crate::rooms::test_room::{ADMIN, append, ban, draft, membership, open, opening};
     use crate::rooms::{LiveRoom, Priority, restricts};
