@@ -25,3 +25,4 @@ A member on a room's notaries keeps no copies, since a notary may have been remo
 `vanished-ban-pins-no-member-of-notaries` and `member-of-notaries-talks-on-although-its-state-event-s-parent-has-vanished` are expected to fail. A restart before the fetch also leaves a member without copies.
 
 **What failed.** A fetch that had failed was at first not repeated, as a model that tested the fix found: `vanished-ban-pins-no-member-whose-first-copy-has-failed`.
+The copies also went to a witness that the branch had banned. Now one gets none if any of them removes one of its users or denies it: `member-passes-nothing-on-to-a-banned-witness`.
