@@ -64,3 +64,9 @@ Uneven pauses found most. The library is not kept, since its harshest settings a
   has one account for events that a replica brings, and another for those that have waited, so the children paid for the merges. With the origin met first, 80 of 80 runs passed.
 - In 1 of 160 runs a member whose user had left said `resolved_away`, and not `left`. The room then had two heads, probably the leave and a slow join's second event.
 - In 5 of 120 runs a member showed a message whose sender's join had lost to a closed room. It had refused one update, and so fetched that update's events as a gap, in which a sender without any membership is not hidden.
+
+## A test whose last step has a slow way
+
+`exhausting::fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them` ran out of patience once, under a load of 100 on 32 cores. It then passed 36 runs of 36.
+Its server usually fetches the 2,200 merges by `backfill`, and the last step takes 22 s. Now and then it finds out that the attacker answers as a resident, and pulls them. With that forced, the step took
+53 to 59 s in three runs at a load of 80, and each ended. So this is slowness and no hang. The test is unchanged, and can fail again on a machine that is that busy.
