@@ -15,12 +15,14 @@ The other joined servers are asked whenever no known resident is heard to have e
 **Test.** The scenarios `deletions-without-a-leave-destroy-no-undelivered-event`, `deletion-takes-no-word-of-a-server-that-has-gone`, `deletions-after-a-move-destroy-no-event-of-a-member`,
 `deletions-destroy-no-undelivered-event-of-a-lost-replica` and `deletion-counts-a-resident-that-it-has-not-met`.
 
-**Cost.** A deletion always makes a round of requests. A replica without a user refuses it while the replica with the user is down.
+**Cost.** A deletion always makes a round of requests. A replica without a user refuses it while the replica with the user is down. So does the last resident while a member is down.
 
 **What failed.** The first version asked a replica's joined peers only where residents were known. Residents do not introduce themselves to a replica without a user, so that was never.
 The second took a silent resident's word beside a joined server that it had not met yet.
 A model that tested this fix found three more. A replica whose user had left was not asked, so its mirror could never delete the room (`replica-without-a-user-deletes-a-room-that-was-left`).
 Servers that had not been met were not owed a former resident's events (`deletion-guards-a-former-resident-s-events-for-one-not-met`). And two servers that deleted at once each counted on the other:
 one that has closed its room now refuses the other's question (`deletions-at-once-destroy-no-undelivered-event`).
+The same model then showed two more cases that had been left out: a ban by a resident that has deleted the room (`deletions-destroy-no-undelivered-ban-of-a-third-server`),
+and a lost replica's events in a room whose only other server is a Synapse (`deletions-destroy-nothing-that-a-lost-replica-owes-to-a-synapse`).
 
 **Not tried.** By reading, a replica without a user does not guard the events of one that has been taken off its list.

@@ -6,6 +6,7 @@ import time
 
 from lib.clients import Person, become_member
 from lib.federation import API, in_room, patiently, require_alike, start_all
+from lib.gaps import Home, await_state, start_together
 from lib.operating import Operated, Upgraded
 from lib.replicas_disk import OnFaultyDisk
 from lib.scenarios import (
@@ -319,6 +320,43 @@ def deletions_at_once_destroy_no_undelivered_event():
 
 
 @must_hold
+def deletions_destroy_no_undelivered_ban_of_a_third_server():
+    """While C is down, A's user talks and bans C's. A deletes the room without a leave, and then B, both unforced. One must refuse, or C
+    must get the message. In the control A's user leaves first."""
+    with set_up():
+        start_all(servers := [Operated(label) for label in "ABC"])
+        a, b, c = servers
+        b.settle_in(room := a.create(), [a])
+        c.settle_in(room, [a])
+        require_alike(servers, room, c.say(room))
+        time.sleep(3)  # for them to meet each other
+        c.stop()
+        event = a.say(room)
+        require_alike([a, b], room, a.set_membership(room, c.user, "ban"))
+        CONTROL and require_alike([a, b], room, a.set_membership(room, a.user, "leave"))
+    require_kept(room, event, [a, b], c)
+
+
+@must_hold
+def deletions_destroy_nothing_that_a_lost_replica_owes_to_a_synapse():
+    """While Synapse is down, the replica A acknowledges a message, and loses its disk. Before it is back, both other replicas delete the
+    room, unforced. One must refuse, or Synapse must get the message. In the control nobody deletes."""
+    home, (a, b, c) = Home(), as_replicas(*map(Operated, "ABC"))
+    with set_up():
+        b.launch(), c.launch()
+        start_together(home, a)
+        home.join(room := a.create(), a)
+        await_state(a, room, home.tell(room))
+        time.sleep(3)  # for the replicas to hear of it
+        home.kill()
+        require_alike([a, b, c], room, said := a.say(room))
+        a.wipe()
+    if CONTROL or not any(it.command("delete-room", room).returncode for it in (b, c)):
+        home.start(), a.start()
+        require(within(30, lambda: home.has(said)), "an acknowledged message is on no server")
+
+
+@must_hold
 def deletions_after_a_move_destroy_no_event_of_a_member():
     """While the resident C is down, a member's message is acknowledged on its witness, which is then moved as events. The witness and
     the member delete the room, unforced. One must refuse, or C must get the message. In the control the witness only restarts."""
@@ -420,6 +458,8 @@ def failure_at_the_end_of_a_backup_damages_nothing():
 
 
 run([
+    deletions_destroy_nothing_that_a_lost_replica_owes_to_a_synapse,
+    deletions_destroy_no_undelivered_ban_of_a_third_server,
     deletions_at_once_destroy_no_undelivered_event,
     deletion_guards_a_former_resident_s_events_for_one_not_met,
     replica_without_a_user_deletes_a_room_that_was_left,

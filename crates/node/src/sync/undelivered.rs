@@ -27,7 +27,8 @@ type Removals = BTreeMap<ServerName, Vec<EventId>>;
 #[derive(Clone)]
 enum Holders {
     Residents,
-    Former(Removals),
+    /// Those that were removed, once these other residents have all deleted the room.
+    Former(Removals, BTreeSet<ServerName>),
     /// The other servers with a joined user, where no known resident holds the room, as after a move or an import. Most may never
     /// have held it, so a silent one is taken to have what it has made.
     Unmet,
@@ -86,7 +87,9 @@ impl Syncing {
             }
             Unshown::NoHolder => {
                 let former = removals.keys().cloned().collect();
-                let to_former = unshown_by(former, Holders::Former(removals)).await?.events();
+                let to_former = unshown_by(former, Holders::Former(removals, residents.clone()))
+                    .await?
+                    .events();
                 [unshown_by(&residents | &unmet, Holders::Unmet).await?.events(), to_former]
                     .concat()
             }
@@ -196,7 +199,7 @@ impl Receivers {
         let unmet = BTreeSet::from_iter(joined.iter().filter(is_unmet).take(MAX_LISTED).cloned());
         let mut of_mirror = BTreeSet::new();
         let others = if residents.is_empty() { &unmet } else { &residents };
-        if !joined.contains(own) && !others.is_empty() {
+        if !joined.contains(own) && others.len() + followers.len() > 0 {
             of_mirror.extend(replicas.iter().filter(|it| room.present().has_had_user(it)).cloned());
             of_mirror.extend(others.iter().cloned());
         }
@@ -259,10 +262,11 @@ async fn owed_after(
             }
             Holders::Residents if joined.contains(own.as_str()) => true,
             Holders::Residents if is_replica(origin) => false,
-            Holders::Residents | Holders::Former(_) => !joined.contains(origin),
+            Holders::Former(_, gone) if gone.contains(origin) => true,
+            Holders::Residents | Holders::Former(..) => !joined.contains(origin),
         };
         let mut owed = made_by(&shown, &is_in_our_care);
-        if let Holders::Former(removals) = &mut kind {
+        if let Holders::Former(removals, _) = &mut kind {
             if lacking.len() < removals.len() {
                 removals.retain(|name, _| !lacking.contains(name));
             }
