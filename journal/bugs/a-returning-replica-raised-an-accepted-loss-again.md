@@ -6,10 +6,10 @@
 
 **Cause.** The replica remembered a run of the lost disk. Only a refill that was made good told such a run from that of a later disk.
 
-**Fix.** Accepting an open loss of the whole server counts as a complete refill. Only the silent replicas know how many refills the lost disk had, so the count goes on from the time of the loss. A wrong clock can only have the loss named again, or leave one unnamed that the start makes good anyway.
+**What failed.** Accepting an open loss of the whole server counted as a complete refill. Only the silent replicas know how many refills the lost disk had, so the count went on from the time of the loss.
+That also excused runs that came after the acceptance, so [a restore drill's folder passed for current](a-drill-s-folder-passed-for-current.md). A loss that goes unnoticed is worse than one that is named twice, so it was undone.
 
-**What remains.** An earlier version has stored only that some loss was accepted, and not when. Its folder is then the same whether the replica's memory is from before that loss, or from a later disk that was lost in secret. So the loss is raised again, and takes a second `accept-loss` if the replica had been off the list. No event is lost by it. That is why `restored-room-outlasts-the-upgrade` had needed its pause.
+**Open.** The loss is raised again, and takes a second `accept-loss`. No event is lost by it. That is why `restored-room-outlasts-the-upgrade` has its pause.
+A replica's memory of a run is the same whether that run was before the acceptance or after it, unless clocks decide.
 
-**Test.** The scenario `returning-replica-raises-no-accepted-loss`. `replica-notices-an-old-disk-after-an-accepted-loss` guards the other side, and `restored-room-outlasts-the-upgrade-beside-a-replica-that-knows-of-the-loss` what remains. `upgraded-replica-raises-no-loss-that-the-earlier-version-has-accepted` is expected to fail.
-
-**Cost.** The server goes on denying the returning replica's events until it has fetched them.
+**Test.** The scenario `returning-replica-raises-no-accepted-loss` is expected to fail. `replica-notices-an-old-disk-after-an-accepted-loss` and `restored-room-outlasts-the-upgrade-beside-a-replica-that-knows-of-the-loss` guard the other side.

@@ -23,7 +23,6 @@ def tell_of_a_new_run(server, replica):
     replica.stop(), replica.start()
 
 
-@must_hold
 def returning_replica_raises_no_accepted_loss():
     """A is restored while both its replicas are down, and the loss is accepted. B returns. A must take B's events, and go on serving
     without C. In the control A only restarts."""

@@ -9,37 +9,65 @@ from lib.gaps import (
     start_together,
 )
 from lib.operating import Operated
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, Background, require, run, set_up, within
 
 LEVELS = "m.room.power_levels"
 
 
-def member_speaks_again_beyond_a_gap():
-    """Within a gap a user joins and the room is closed. The witness and the feeder cross it. Only then does the member's user speak.
-    In the control the room stays public."""
-    home, witness = Home(), Operated("W")
-    feeder, member = Operated("F", [witness]), Operated("M", [witness], [witness])
-    with set_up():
+class Scene:
+    """Within a gap of the witness and the feeder, a user joins on Synapse, and the room is closed."""
+
+    @set_up()
+    def __init__(self, is_closed=True):
+        home, witness = self.home, self.witness = Home(), Operated("W")
+        feeder, member = self.feeder, self.member = Operated("F", [witness]), Operated("M", [witness], [witness])
         start_together(home, witness, feeder, member)
-        witness.send(room := witness.create(), LEVELS, {"users": {home.user: 100}}, state_key="")
+        room = self.room = witness.create()
+        witness.send(room, LEVELS, {"users": {home.user: 100, f"@moderator:{home.name}": 50}}, state_key="")
         feeder.settle_in(room, [witness])
         become_member(member, room, feeder)
         home.join(room, witness)
         await_state(witness, room, home.tell(room))
         await_event(home, member.say(room))
         token = home.register("newcomer")
-        kept = make_gap(home, room, [witness, feeder], lambda: (
-            home.join(room, witness, token), CONTROL or home.send(room, "m.room.join_rules", {"join_rule": "invite"}, "")))
-        for server in witness, feeder:
-            cross_by_hand(server, room, home, kept)
-        await_event(home, witness.say(room))
-    replies = []
-    is_taken = within(20, lambda: replies.append(member.try_to_say(room)) or replies[-1].status == 200)
-    leave = is_taken or member.call(f"/_roomstate/v1/rooms/{room}/membership", {"sender": member.user, "user_id": member.user, "membership": "leave"})
-    require(is_taken, f"{len(replies)} messages are refused, with {list(dict.fromkeys(map(str, replies)))}. A leave gets {leave}")
-    await_event(home, replies[-1].json["event_id"])
-    home.tell(room)
-    require(("m.room.member", f"@newcomer:{home.name}") in home.entries(room), "the message has undone a join on Synapse")
+        self.kept = make_gap(home, room, [witness, feeder], lambda: (
+            home.join(room, witness, token), is_closed and home.send(room, "m.room.join_rules", {"join_rule": "invite"}, "")))
+
+    @set_up()
+    def cross(self):
+        for server in self.witness, self.feeder:
+            cross_by_hand(server, self.room, self.home, self.kept)
+        await_event(self.home, self.witness.say(self.room))
+
+    def require_join_to_last(self, replies):
+        is_gone = lambda: self.home.tell(self.room) and ("m.room.member", f"@newcomer:{self.home.name}") not in self.home.entries(self.room)
+        require(not within(20, is_gone), f"a join is undone on Synapse. The messages got {[it.status for it in replies]}")
+        return str([str(it)[:60] for it in replies])
 
 
-run([member_speaks_again_beyond_a_gap], seconds=240)
+def member_speaks_again_beyond_a_gap():
+    """The member's user speaks only once the gap is crossed. In the control the room stays public."""
+    scene, replies = Scene(not CONTROL), []
+    scene.cross()
+    is_taken = within(30, lambda: replies.append(scene.member.try_to_say(scene.room)) or replies[-1].status == 200)
+    require(is_taken, f"{len(replies)} messages are refused, with {list(dict.fromkeys(map(str, replies)))}")
+    scene.require_join_to_last(replies[-1:])
+
+
+def member_s_second_message_behind_a_gap_undoes_no_join():
+    """The member's user writes two messages, one after the other, which are put off. The gap is then crossed. In the control it writes one."""
+    scene = Scene()
+    replies = [scene.member.try_to_say(scene.room, str(it)) for it in range(1 if CONTROL else 2)]
+    scene.cross()
+    return scene.require_join_to_last(replies)
+
+
+def member_s_messages_at_once_beyond_a_gap_undo_no_join():
+    """Once the gap is crossed, the member's users write five messages at once. In the control they write one."""
+    scene = Scene()
+    scene.cross()
+    sends = [Background(scene.member.try_to_say, scene.room, str(it)) for it in range(1 if CONTROL else 5)]
+    return scene.require_join_to_last([it.result() for it in sends])
+
+
+run([member_speaks_again_beyond_a_gap, member_s_second_message_behind_a_gap_undoes_no_join, member_s_messages_at_once_beyond_a_gap_undo_no_join], seconds=240)

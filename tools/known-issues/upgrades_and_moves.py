@@ -312,11 +312,6 @@ def restored_room_outlasts_the_upgrade_beside_a_replica_that_knows_of_the_loss()
     throughout(4, lambda: require((it := a.event(room, event)).status == 200, f"once that is accepted, an acknowledged event gets {it}"))
 
 
-def upgraded_replica_raises_no_loss_that_the_earlier_version_has_accepted():
-    """A must need no second `accept-loss`, although B has seen a later disk. See `restore_a_deleted_room_and_upgrade`."""
-    restore_a_deleted_room_and_upgrade(pause_s=0)[0].require_ready()
-
-
 @must_hold
 def member_s_event_reaches_synapse_after_its_witness_is_refilled():
     """While Synapse is down, a member's message is acknowledged. Its witness loses its folder, and is refilled by a replica.
@@ -387,7 +382,6 @@ run([
     banned_server_ends_no_loss_in_a_room_that_was_idle_at_the_upgrade,
     folder_from_before_a_move_is_old_after_an_early_start,
     restored_room_outlasts_the_upgrade,
-    upgraded_replica_raises_no_loss_that_the_earlier_version_has_accepted,
     restored_room_outlasts_the_upgrade_beside_a_replica_that_knows_of_the_loss,
     member_s_event_reaches_synapse_after_its_witness_is_refilled,
     new_join_ends_the_refusal_of_a_replica_that_was_down,

@@ -18,7 +18,7 @@ use crate::{JobError, LiveRoom, Priority, Settings, errors};
 /// The last tick of each of our runs, and the two counts below.
 const RUNS_TABLE: &str = "runs";
 const REFILLS: &[u8] = b"refills";
-/// The refills that were made good or given up. All that an earlier disk had is on this one, or its loss is accepted.
+/// The refills that were made good. All that an earlier disk had is on this one.
 const COMPLETE_REFILLS: &[u8] = b"complete refills";
 /// What we have last [heard](Heard) of each replica's disk.
 const REPLICAS_TABLE: &str = "marks";
@@ -167,23 +167,14 @@ impl Generations {
             if number(records, REFILLS)?.is_some() || Losses::last_serial(records)? == 0 {
                 return Ok(());
             }
-            count_as_complete(records, 1)
+            [REFILLS, COMPLETE_REFILLS]
+                .iter()
+                .try_for_each(|it| records.put(RUNS_TABLE, it, &1_u64.to_be_bytes()))
         };
         if !self.context.losses.may_lack_anything() {
             // A failure stops the server.
             let _ = self.context.records.run(count).await;
         }
-    }
-
-    /// Counts an open loss of the whole server as a complete refill. Only silent replicas may know how many the lost
-    /// disk has had, so the count goes on from the time of the loss. A clock that is behind only has the loss named again.
-    pub async fn give_up_lost_disks(&self) -> Result<(), JobError> {
-        let Some(noticed_ms) = self.context.losses.own_noticed_ms() else { return Ok(()) };
-        let count = move |records: &mut Database| {
-            let refills = number(records, REFILLS)?.unwrap_or(0).saturating_add(1).max(noticed_ms);
-            count_as_complete(records, refills)
-        };
-        self.context.records.run(count).await
     }
 
     /// Notes that a replica may have lost some of our records.
@@ -364,11 +355,6 @@ fn count_dropped(records: &mut Database, settings: &Settings) -> io::Result<()> 
         records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&heard)?)?;
     }
     Ok(())
-}
-
-fn count_as_complete(records: &mut Database, refills: u64) -> io::Result<()> {
-    let value = refills.to_be_bytes();
-    [REFILLS, COMPLETE_REFILLS].iter().try_for_each(|it| records.put(RUNS_TABLE, it, &value))
 }
 
 fn is_of_later_disk(records: &mut Database, held: Held) -> io::Result<bool> {

@@ -240,12 +240,6 @@ impl Replicas {
         awaited
     }
 
-    /// Prepares for the operator to accept a loss of the whole server. A replica that still remembers the lost disk
-    /// then shows no new loss by that.
-    pub async fn give_up_lost_disks(&self) -> Result<(), JobError> {
-        self.0.generations.give_up_lost_disks().await
-    }
-
     /// Refuses with a retry hint, unless the replicas are heard within the time that a copy may take.
     pub async fn require_heard(&self) -> Result<(), JobError> {
         let heard = tokio::time::timeout(self.copy_timeout(), self.until_heard()).await;

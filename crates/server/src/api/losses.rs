@@ -80,9 +80,6 @@ pub(super) async fn accept_losses(
     if let Some(clients) = server.client_api.get().filter(|_| is_for_all && has_old_records) {
         clients.accept_loss().await?;
     }
-    if is_for_all {
-        server.replicas().give_up_lost_disks().await?;
-    }
     let accept = move || losses.accept(|loss: &Loss| is_for_all || loss.room_id == room_id);
     let accepted = errors::blocking(move || accept().map_err(errors::unavailable)).await?;
     let given_up = if is_for_all { server.replicas().give_up_awaited() } else { Vec::new() };
