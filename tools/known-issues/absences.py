@@ -22,15 +22,15 @@ class FarSide(Room):
         self.links.cut_off(self.member, self.feeder, self.witnesses[1])
         time.sleep(1)
 
-    def vanish(self, event):
+    def vanish(self, event, patience_s=20):
         """Those two go for good, once the member has the signature of an event, or has had time to get that."""
         signatures = self.feeder.ok("an event", in_room(self.id, f"events/{escape(event)}")).json["signatures"]
-        within(20, lambda: files_with(self.member, *signatures[self.feeder.name].values()))
+        within(patience_s, lambda: files_with(self.member, *signatures[self.feeder.name].values()))
         self.feeder.kill()
         self.witnesses[1].kill()
 
 
-def follow_after_a_vanished_ban(messages_before):
+def follow_after_a_vanished_ban(messages_before, patience_s=20):
     room = FarSide()
     member, feeder = room.member, room.feeder
     with set_up():
@@ -39,7 +39,7 @@ def follow_after_a_vanished_ban(messages_before):
         user, membership = f"@other:{feeder.name}", "join" if CONTROL else "ban"
         change = feeder.set_membership(room.id, user, membership)
         eventually(40, lambda: require(member.membership(room.id, user) == membership, f"the member lacks the {membership}"))
-        room.vanish(change)
+        room.vanish(change, patience_s)
     member.kill()
     member.start()
     room.links.heal()
@@ -54,6 +54,11 @@ def vanished_ban_pins_no_restarted_member():
     """The member moves to a ban that only those two have, and both vanish. After a restart it must follow the other two witnesses
     again, and keep the ban. In the control it moves to a join."""
     follow_after_a_vanished_ban(0)
+
+
+def ban_that_vanishes_within_three_seconds_pins_no_restarted_member():
+    """The same, but they go after three seconds at most. That races with the member's copy."""
+    follow_after_a_vanished_ban(0, patience_s=3)
 
 
 def vanished_ban_on_a_long_branch_pins_no_restarted_member():
@@ -115,5 +120,5 @@ def lying_contact_has_no_sound_join_withdrawn():
     throughout(50, check)
 
 
-run([vanished_ban_pins_no_restarted_member, vanished_ban_on_a_long_branch_pins_no_restarted_member,
+run([vanished_ban_pins_no_restarted_member, ban_that_vanishes_within_three_seconds_pins_no_restarted_member, vanished_ban_on_a_long_branch_pins_no_restarted_member,
      member_talks_on_although_its_state_event_s_parent_has_vanished, lying_contact_has_no_sound_join_withdrawn], seconds=200)

@@ -287,7 +287,7 @@ def invite_by_synapse_ends_with_a_third_server_s_ban():
 
 @must_hold
 def power_levels_that_synapse_redacts_are_sent_again():
-    """Like the next, but the invite comes once Synapse has other power levels."""
+    """Like the next, but the invite comes once Synapse has other power levels, or after five seconds."""
     invite_under_redacted_levels(awaits_new_levels=True)
 
 
@@ -337,7 +337,7 @@ def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False, is
         last = sam.redact(room, message) if CONTROL else (sam.redact(room, levels), sam.say(room))[1]
         is_down or ada.await_event(room, last)
         if awaits_new_levels and not CONTROL:
-            within(30, lambda: sam.ask_in(room, "GET", "state/m.room.power_levels/", format="event").json["event_id"] != levels)
+            within(5, lambda: sam.ask_in(room, "GET", "state/m.room.power_levels/", format="event").json["event_id"] != levels)
         time.sleep(5 * is_outranked)
         sam.ask_in(room, "POST", "invite", {"user_id": friend.id})
         friend.ask("POST", f"join/{escape(room)}", {})

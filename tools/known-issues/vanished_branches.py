@@ -44,11 +44,20 @@ def vanished_ban_pins_no_member_of_notaries():
 @must_hold
 def vanished_ban_pins_no_member_whose_first_copy_has_failed():
     """The same with a threshold of one of three witnesses. Each holder is too busy for `backfill` for five seconds. In the control none is."""
+    follow_beside_busy_holders(5)
+
+
+def vanished_ban_pins_no_member_without_a_copy():
+    """The same, but they are too busy until they vanish."""
+    follow_beside_busy_holders(240)
+
+
+def follow_beside_busy_holders(busy_s):
     room = Room("F G")
     member, first = room.newcomer(["--threshold=1"]), {}
 
     def meddle(endpoint, *_):
-        if endpoint.startswith(("!", "%21")) and not CONTROL and time.monotonic() < first.setdefault("at", time.monotonic()) + 5:
+        if endpoint.startswith(("!", "%21")) and not CONTROL and time.monotonic() < first.setdefault("at", time.monotonic()) + busy_s:
             return 429, b'{"errcode":"M_LIMIT_EXCEEDED","error":"busy","retry_after_ms":1000}'
     for server in room.others[0], room.witnesses[1]:
         Front(room.links, member, server).meddle = meddle
@@ -75,4 +84,4 @@ def member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished()
 
 
 run([vanished_ban_pins_no_member_of_notaries, vanished_ban_pins_no_member_whose_first_copy_has_failed,
-     member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished], seconds=240)
+     vanished_ban_pins_no_member_without_a_copy, member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished], seconds=240)

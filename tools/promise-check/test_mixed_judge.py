@@ -393,7 +393,7 @@ class SelfTest(unittest.TestCase):
                            {"shown_at": 15}, {"acknowledged_at": 15})
 
     def test_a_room_may_go_with_its_only_disk_before_a_newcomer_has_it(self):
-        self.assert_narrow(join_of_a_lost_room, {149}, {"lost": "V1"}, {"lost_at": 5}, {"is_held": True}, {"was_shown": True})
+        self.assert_narrow(join_of_a_lost_room, {149}, {"lost": "V1"}, {"lost_at": 5}, {"lost_at": 60}, {"is_held": True}, {"was_shown": True})
 
     def test_a_join_may_find_no_contact_after_a_decline(self):
         self.assert_narrow(join_after_a_decline, {6}, {"code": 503}, {"declined_at": 35}, {"invited_at": 25}, {"error": "no such room"})

@@ -130,12 +130,12 @@ class Excuses(Evidence):
         return self.excuse("a replica lost what it alone had", all(was_only_here(name) for name, bit in self.rooms[room].bit.items() if bits & bit))
 
     def room_went_with_its_disk(self, join: Line) -> bool:
-        """Whether nobody holds a room, whose maker has lost its only disk since a join, and the newcomer has never shown any of it."""
+        """Whether nobody holds a room, whose maker has lost its only disk within 30 s of a join, and the newcomer has never shown any of it."""
         makers = [it["server"] for it in self.of("create", good=True) if it["room"] == join["room"]]
         stand_in = [MEMBER, join["target"], "leave"]
         had_it = any(it[1:] != stand_in for line, room, items in self.seen if (line["server"], room) == (join["server"], join["room"]) for it in items)
         return self.excuse("a room went with its only disk", join["change"] == "join" and not self.rooms[join["room"]].events and not had_it
-                           and any(self.kept_no_copies(it, join["room"], join["t1"]) for it in makers))
+                           and any(self.kept_no_copies(it, join["room"], join["t1"]) and self.lost_disk(it, join["t1"], join["t1"] + 30) for it in makers))
 
     def is_only_on_passers_by(self, server: str, room_id: str, name: str | None) -> bool:
         """Whether a server without replicas was put back to before an event, and all that hold it whole had no user in the room at that time,
