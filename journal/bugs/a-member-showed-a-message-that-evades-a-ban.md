@@ -25,3 +25,8 @@ The scenario is `member-with-an-earlier-gap-shows-no-message-that-evades-a-ban`.
 
 **Still open.** If the gap lies between the two, the member has the same events whether or not the ban descends from the message. Hiding it on suspicion would hide honest messages instead, and tell every reader `limited` after each such ban.
 Only a read that waits is right in both cases. `member-shows-no-message-that-evades-a-ban-beyond-a-gap` is expected to fail.
+
+## Seen once without a gap
+
+In the promise check's mixed layout, seed 83102, a member on default settings gave a moderator's message in its timeline 32 ms after it had shown that moderator's removal, which does not descend from the message.
+It said `has_gap: false`. Two changes of the power levels were concurrent. The cause is not traced, and there is no scenario.
