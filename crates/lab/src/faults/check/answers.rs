@@ -148,7 +148,7 @@ fn times_of_completion(calls: &[&Call], oracle: &Oracle) -> Vec<Micros> {
     oracle.greatest_below(|event| first_posted.get(event).copied().unwrap_or(0))
 }
 
-/// A newcomer gives up a verified join, or refuses its current state, only if the room's events do
+/// A newcomer gives up a verified join, or refuses a state, only if the room's events do
 /// undo that join.
 pub fn withdrawals_have_a_cause(
     record: &Record,
@@ -172,12 +172,28 @@ pub fn withdrawals_have_a_cause(
         let withdrawal = calls.iter().filter(|call| call.server == server).find(|call| {
             is_joined |= call.asked == Asked::Join && call.state().is_some();
             matches!(call.got, Got::Forbidden)
-                && (call.asked == Asked::Current || call.asked == Asked::Join && is_joined)
+                && (matches!(call.asked, Asked::Current | Asked::StateAt(_))
+                    || call.asked == Asked::Join && is_joined)
         });
         if let Some(call) = withdrawal.filter(|_| server >= record.residents)
             && !record.names.get(server).is_some_and(|it| has_cause(oracle, it))
         {
             findings.blame(Promise::ClearRefusal, call, "a join that stands is withdrawn");
+        }
+    }
+}
+
+/// A removed member may refuse only what has come after its removal, and so nothing that leads to an event which it has
+/// ever taken, made or given a state at.
+pub fn shown_history_stays_readable(calls: &[&Call], oracle: &Oracle, findings: &mut Findings) {
+    for refusal in calls {
+        let (Asked::StateAt(event), Got::Forbidden) = (&refusal.asked, &refusal.got) else {
+            continue;
+        };
+        let own = calls.iter().filter(|call| call.server == refusal.server);
+        let shown = own.flat_map(|call| call.state().map_or(call.saved(), |it| it.at.events()));
+        if oracle.descends(&Vec::from_iter(shown.copied()), &[*event]) {
+            findings.blame(Promise::ClearRefusal, refusal, "history that it has shown is refused");
         }
     }
 }
@@ -191,8 +207,12 @@ pub fn are_well_formed(record: &Record, findings: &mut Findings) {
             (Asked::Save(events), Got::Saved { saved, refused, .. }) if events != saved => {
                 format!("of {} good events, {} were saved: {refused:?}", events.len(), saved.len())
             }
-            // `withdrawals_have_a_cause` judges these.
-            (Asked::Current, Got::Forbidden) if call.server >= record.residents => continue,
+            // `withdrawals_have_a_cause` and `shown_history_stays_readable` judge these.
+            (Asked::Current | Asked::StateAt(_), Got::Forbidden)
+                if call.server >= record.residents =>
+            {
+                continue;
+            }
             (Asked::Save(_), Got::Forbidden | Got::Unknown | Got::NoContact(_))
             | (Asked::StateAt(_) | Asked::Current, Got::Forbidden | Got::NoContact(_)) => {
                 format!("{:?}", call.got)

@@ -66,6 +66,7 @@ pub fn check_answers(record: &Record, oracles: &mut [Oracle]) -> Findings {
         memory::nothing_is_forgotten(record, &calls, oracle, &mut findings);
         answers::are_right(record, &calls, oracle, &mut findings);
         answers::withdrawals_have_a_cause(record, room, &calls, oracle, &mut findings);
+        answers::shown_history_stays_readable(&calls, oracle, &mut findings);
     }
     events::copies_are_as_claimed(record, &mut findings);
     findings.broken.extend(record.breaches.iter().cloned());

@@ -135,6 +135,23 @@ fn wrong_answers_and_bad_certificates_are_noticed() {
 fn a_join_that_is_withdrawn_without_a_cause_is_noticed() {
     expect(&[Promise::ClearRefusal], |it| it.call(3, Asked::Current, Got::Forbidden));
     expect(&[], |it| it.call(3, Asked::Join, Got::Forbidden));
+    for server in [0, 3] {
+        expect(&[Promise::ClearRefusal], |it| {
+            it.call(server, Asked::StateAt(it.last()), Got::Forbidden)
+        });
+    }
+}
+
+#[test]
+fn a_removed_member_may_refuse_only_what_does_not_lead_to_anything_that_it_has_shown() {
+    for (refused, is_blamed) in [(0, true), (1, true), (2, false)] {
+        let mut story = Story::new();
+        story.answer(3, Place::Before(story.events[1].id()));
+        story.call(3, Asked::StateAt(story.events[refused].id()), Got::Forbidden);
+        let (calls, mut findings) = (Vec::from_iter(&story.record.calls), Findings::default());
+        super::answers::shown_history_stays_readable(&calls, &story.oracle, &mut findings);
+        assert_eq!(!findings.broken.is_empty(), is_blamed, "event {refused}");
+    }
 }
 
 #[test]
