@@ -98,10 +98,9 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
         });
     }
     let_it_go_on(&cast, &node);
-    let (early, own): (Range, _) = ("10".parse().unwrap(), node.user("new"));
+    let early: Range = "10".parse().unwrap();
     let memberships = cast.room.events.iter().filter(|it| it.event_type() == "m.room.member");
     let mut users: HashSet<_> = memberships.filter_map(|it| it.state_key()).collect();
-    users.insert(&own);
     users.retain(|user| early.contains(Range::entry("m.room.member", user).path()));
     // An entry is counted once it is in the file.
     eventually(|| status(&node)["entries_fetched"] == users.len());
