@@ -8,7 +8,7 @@ from functools import partial
 
 from mixed import selftest
 from mixed.judge import Judge
-from mixed.record import DUMMY, MEMBER, MESSAGE, REDACTION, REGISTER
+from mixed.record import DUMMY, MEMBER, MESSAGE, NOTE, REDACTION, REGISTER
 
 ROOM = "!room"
 ROLES = {"R1": "replica", "R2": "replica", "S1": "lone", "S2": "lone", "V1": "lone", "V2": "member", "V3": "default", "M1": "member"}
@@ -139,14 +139,14 @@ def uncopied_join(code=429, error="$lost is saved here", lost="R1", shown_elsewh
     return story
 
 
-def member_s_lost_entry(code="silent", lost="M1", is_member=True, is_acknowledged=False, shown_elsewhere=False):
+def member_s_lost_entry(code="silent", lost="M1", is_member=True, is_acknowledged=False, shown_elsewhere=False, kind="note", text="words"):
     story = Story()
     story.call("timeline", 4, "op@M1", items=[], hashes=[], limited=False, member=is_member)
-    story.call("note", 5, "a@M1", code, event=None)
+    story.call(kind, 5, "a@M1", code, event=None, text=text, txn="t1")
     if is_acknowledged:
         story.call("note", 6, "a@M1", event="$lost", text="words")
     for user in ["a@R1"] + ["a@S2"] * shown_elsewhere:
-        story.sync(10, user, [story.create, ["$lost", "m.room.topic", "", None]])
+        story.sync(10, user, [story.create, ["$lost", NOTE, "1", "words"]])
     story.lose_disk(lost, 20)
     story.lose_disk("R1", 30)
     story.last_state("a@R1")
@@ -185,12 +185,17 @@ def join_after_a_decline(code=200, declined_at=20, invited_at=10, error="no serv
     return story
 
 
-def visit_after_the_backup(server="S2", copied=5, leaves=True, holders=("S1",), lost_at=30):
+def visit_after_the_backup(server="S2", copied=5, left_at=12, holders=("S1",), lost_at=30, visitor="S1", shown_at=13, cut=None):
     story = Story("joined")
     story.event("$own", 1, f"c@{server}", MEMBER, f"@c:{server}", "join")
     known = list(story.state.values())
-    visit = [story.event("$join", 10, "c@S1", MEMBER, "@c:S1", "join"), story.event("$message", 11, "c@S1", MESSAGE, value="words")]
-    visit += [story.event("$leave", 12, "c@S1", MEMBER, "@c:S1", "leave")] if leaves else []
+    user = f"c@{visitor}"
+    visit = [story.event("$join", 10, user, MEMBER, user_id(user), "join"), story.event("$message", 11, user, MESSAGE, value="words")]
+    visit += [story.event("$leave", left_at, user, MEMBER, user_id(user), "leave")] if left_at else []
+    if shown_at:
+        story.call("event", shown_at, f"c@{server}", event="$message", items=visit)
+    if cut:
+        story.note("fault", 9, what="cut", servers=[cut], others=["R2"], t1=29)
     story.lose_disk(server, lost_at, "old", copied)
     story.call("state", 101, f"c@{server}", final=True, items=known)
     story.call("scroll", 101, f"c@{server}", items=[], start=None, final=True)
@@ -306,6 +311,18 @@ def content_lost_twice(second="S2", lost_at=40):
     return story
 
 
+def content_of_a_restored_reader(home_lost_at=32):
+    story = Story("joined")
+    story.event("$join", 5, "c@S2", MEMBER, "@c:S2", "join")
+    story.event("$message", 10, "c@S1", MESSAGE)
+    for user in "c@S1", "c@S2":
+        story.sync(11, user, [["$message", MESSAGE, None, "words"]])
+    story.lose_disk("S2", 30, "old", 8)
+    story.lose_disk("S1", home_lost_at)
+    story.call("scroll", 101, "c@S2", items=[], start=None, final=True)
+    return story
+
+
 def late_content():
     story = Story("joined")
     first, second = (story.event(name, 10, "a@S2", MESSAGE, value="words") for name in ("$first", "$second"))
@@ -381,13 +398,15 @@ class SelfTest(unittest.TestCase):
         self.assert_narrow(heads_after_a_wipe, {2}, {"server": "R1", "sender": "R1"}, {"sender": "S2"}, {"what": "old"}, {"shown_at": 15})
         self.assert_narrow(redaction_of_a_lost_message, {45}, {"is_held": True}, {"lost": "S2"})
         self.assert_narrow(content_lost_twice, {47}, {"second": "V1"}, {"lost_at": 8})
+        self.assert_narrow(content_of_a_restored_reader, {47}, {"home_lost_at": 60})
         self.assert_narrow(entry_lost_twice, {51}, {"second": "V1"})
         self.assert_narrow(uncopied_join, {51, 150}, {"code": 503}, {"error": "busy"}, {"lost": "S1"}, {"shown_elsewhere": True})
         self.assert_narrow(lost_answer, {51}, {"server": "R1"}, {"copied": 5}, {"copied": 25}, {"wiped": "V1"}, {"heads": ["$leave"]})
         self.assert_narrow(join_by_a_lost_invite, {6, 148}, {"server": "R1"}, {"copied": 15}, {"syncs_again": True}, {"error": "no such room"})
 
     def test_a_replica_may_lose_what_it_alone_had_and_nobody_acknowledged(self):
-        self.assert_narrow(member_s_lost_entry, {51}, {"code": 503}, {"lost": "S1"}, {"is_member": None}, {"shown_elsewhere": True})
+        self.assert_narrow(member_s_lost_entry, {51}, {"code": 503}, {"lost": "S1"}, {"is_member": None}, {"shown_elsewhere": True},
+                           {"kind": "send"}, {"text": "other words"})
         self.assertIn("51: /sync builds the true state", Judge(member_s_lost_entry(is_acknowledged=True).record()).broken)
         self.assert_narrow(heads_of_a_cut_off_replica, {2}, {"cut": (12, 25)}, {"cut": (5, 18)}, {"others": ["S1"]}, {"copied": 12}, {"lost": "R2"},
                            {"shown_at": 15}, {"acknowledged_at": 15})
@@ -399,7 +418,9 @@ class SelfTest(unittest.TestCase):
         self.assert_narrow(join_after_a_decline, {6}, {"code": 503}, {"declined_at": 35}, {"invited_at": 25}, {"error": "no such room"})
 
     def test_a_restored_server_may_lack_what_only_a_passer_by_has(self):
-        self.assert_narrow(visit_after_the_backup, {47, 51}, {"server": "R1"}, {"leaves": False}, {"holders": ["S1", "S2"]}, {"lost_at": 8}, {"copied": 10.5})
+        self.assert_narrow(visit_after_the_backup, {47, 51}, {"server": "R1"}, {"left_at": None}, {"holders": ["S1", "S2"]}, {"lost_at": 8}, {"copied": 10.5},
+                           {"left_at": 31}, {"visitor": "R1", "holders": ["R1"]}, {"shown_at": None})
+        self.assert_narrow(partial(visit_after_the_backup, shown_at=None, cut="S2"), {47, 51}, {"cut": "V1"})
 
     def test_a_member_may_give_a_redaction_late_if_it_says_limited(self):
         self.assert_narrow(late_redaction, {45}, {"server": "S1"}, {"kind": MESSAGE}, {"limited": False})

@@ -2,10 +2,30 @@
 
 `test_mixed_judge.py` has each kind, beside the real faults that are most like it.
 """
+from typing import Any
+
 from .evidence import Evidence
-from .record import DUMMY, IN_DOUBT, MEMBER, MESSAGE, NEVER, REDACTION, Line
+from .record import DUMMY, IN_DOUBT, MEMBER, MESSAGE, NEVER, NOTE, REDACTION, REGISTER, Line
 
 DELIVERY_SECONDS = 5
+
+
+def asks_for(request: Line, item: list[Any]) -> bool:
+    """Whether a write can have made this event, whose content may be gone."""
+    _, kind, key, value = item
+    match request["kind"]:
+        case "member" | "victim" if request["change"] != "send":
+            return (kind, key) == (MEMBER, request["target"])
+        case "levels":
+            return kind == "m.room.power_levels"
+        case "put":
+            return (kind, key) == (REGISTER, request["key"]) and value in (request["n"], None)
+        case "note":
+            return kind == NOTE and value in (request["text"], None)
+        case "redact":
+            return kind == REDACTION and value in (request["target"], None)
+        case _:
+            return kind == MESSAGE and value in (f"words-{request['txn']}.", None)
 
 
 class Excuses(Evidence):
@@ -62,7 +82,9 @@ class Excuses(Evidence):
         want of copies or never answered, or a member has, which has lost its disk too."""
         showings, requests = self.showings(name), self.writes(room)
         server, first = showings[0]["server"], min(it["t1"] for it in showings)
-        unanswered = [it for it in requests if it["code"] in (429, 503) and name in it["error"] or it["code"] == "silent" and it["t0"] <= first]
+        copies = [it for _, _, items in self.seen for it in items if it[0] == name]
+        unanswered = [it for it in requests if it["code"] in (429, 503) and name in it["error"]
+                      or it["code"] == "silent" and it["t0"] <= first and all(asks_for(it, copy) for copy in copies)]
         is_in_doubt = any(it["code"] == 429 or it["code"] == "silent" and first <= it["t1"] if it["server"] == server
                           else (it["server"], room) in self.memberships and self.lost_disk(it["server"], it["t0"], NEVER) for it in unanswered)
         is_acknowledged = any(it["code"] == 200 and it.get("event") == name for it in requests)
@@ -138,10 +160,13 @@ class Excuses(Evidence):
                            and any(self.kept_no_copies(it, join["room"], join["t1"]) and self.lost_disk(it, join["t1"], join["t1"] + 30) for it in makers))
 
     def is_only_on_passers_by(self, server: str, room_id: str, name: str | None) -> bool:
-        """Whether a server without replicas was put back to before an event, and all that hold it whole had no user in the room at that time,
-        and have none now. It cannot know of them."""
+        """Whether a server without replicas was put back to before an event without copies, and all that hold it whole had no user in the room
+        at that time, nor at the loss, and have none now. It cannot know of them."""
         room = self.rooms[room_id]
-        if name not in room.events or self.servers[server]["role"] == "replica":
+        if name is None or name not in room.events:
+            return False
+        made, home = room.events[name]["at"], self.sender(room_id, name)[1]
+        if "replica" in (self.servers[server]["role"], self.servers[home]["role"]):
             return False
         holders = {it["server"] for it in self.of("export", good=True) if it["room"] == room_id
                    and any(row[0] == name and (row[3] or row[1] != MESSAGE) for row in it["items"])}
@@ -149,9 +174,16 @@ class Excuses(Evidence):
         def has_user(holder: str, at: float) -> bool:
             lines = [[room.events[it] for it in names if room.events[it]["at"] <= at] for user, names in room.lines.items() if user.endswith(":" + self.servers[holder]["name"])]
             return any(max(line, key=lambda it: it["at"])["item"][3] == "join" for line in lines if line)
+
+        def was_known(holder: str, loss: Line) -> bool:
+            return has_user(holder, loss["copied"]) or all(has_user(holder, loss["t0"] - ago) for ago in (0, DELIVERY_SECONDS)) or has_user(holder, NEVER)
+
+        def came_or_could_not(loss: Line) -> bool:
+            return loss["t0"] < made + DELIVERY_SECONDS or any(it["server"] == server and it["t0"] <= loss["t0"] for it in self.showings(name)) or any(
+                {server, home} & {*it["servers"], *it.get("others", ())} and it["t0"] < made + DELIVERY_SECONDS and made <= it["t1"] for it in self.of("fault"))
         return self.excuse("only passers-by had what went with a disk", holders and any(
-            it["servers"] == [server] and it["what"] == "old" and it["copied"] <= room.events[name]["at"] <= it["t0"]
-            and not any(has_user(holder, at) for holder in holders for at in (it["copied"], NEVER)) for it in self.disks))
+            it["servers"] == [server] and it["what"] == "old" and it["copied"] <= made <= it["t0"]
+            and came_or_could_not(it) and not any(was_known(holder, it) for holder in holders) for it in self.disks))
 
     def invite_went_with_its_disk(self, user: str, room_id: str) -> bool:
         room, target = self.rooms[room_id], self.user_id(user)
@@ -166,7 +198,13 @@ class Excuses(Evidence):
         if room not in self.hidden or event["item"][3] or not self.kept_no_copies(home, room, event["at"]):
             return False
         showings = [line for line, _, items in self.seen if any(it[0] == name and it[3] for it in items)]
-        return self.excuse("content went with its only disk", all(it["server"] == home or self.kept_no_copies(it["server"], room, it["t1"]) for it in showings))
+        holders = {home, *(it["server"] for it in showings)}
+        losses = [it for it in self.disks if it["servers"][0] in holders and it["copied"] <= event["at"] + 1 and event["at"] <= it["t1"]]
+        # One that was put back has to catch up from another that still has it: promise 16.
+        could_catch_up = any(loss["what"] == "old" and it["server"] not in loss["servers"] and it["t1"] <= loss["t0"]
+                             and not self.lost_disk(it["server"], it["t1"], loss["t1"] + DELIVERY_SECONDS) for loss in losses for it in showings)
+        return self.excuse("content went with its only disk", not could_catch_up and all(
+            it["server"] == home or self.kept_no_copies(it["server"], room, it["t1"]) for it in showings))
 
     # A wiped server without replicas knows no room until it has joined again: promise 19.
 

@@ -6,7 +6,7 @@ import json
 from collections import defaultdict
 
 from .excuses import Excuses
-from .record import MESSAGE, NEVER, REGISTER, Line
+from .record import MESSAGE, NEVER, NOTE, REGISTER, Line
 
 
 class Writes(Excuses):
@@ -26,7 +26,7 @@ class Writes(Excuses):
             self.check(9, "acknowledged events are on all residents", not (lacking := [label for label, it in holders.items() if name not in it]), line, lacking=lacking)
         for line, room, items in self.seen:
             for name, kind, _, value in items:
-                if kind in (MESSAGE, "org.check.note") and name and name not in targets and not (room in self.hidden and line["kind"] == "export"):
+                if kind in (MESSAGE, NOTE) and name and name not in targets and not (room in self.hidden and line["kind"] == "export"):
                     self.check(16, "messages keep their content", value, line, event=name, room_id=room)
 
     def check_retries(self) -> None:
