@@ -69,4 +69,17 @@ Uneven pauses found most. The library is not kept, since its harshest settings a
 
 `exhausting::fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them` ran out of patience once, under a load of 100 on 32 cores. It then passed 36 runs of 36.
 Its server usually fetches the 2,200 merges by `backfill`, and the last step takes 22 s. Now and then it finds out that the attacker answers as a resident, and pulls them. With that forced, the step took
-53 to 59 s in three runs at a load of 80, and each ended. So this is slowness and no hang. The test is unchanged, and can fail again on a machine that is that busy.
+53 to 59 s in three runs at a load of 80, and each ended.
+We had blamed the pull, but the time went into the test's own question. It asked about the last event a hundred times a second. The answer names the missing ancestors, and is cached only until one of them comes,
+so the room read all that still waited between any two merges. The test now waits, within the same limit, until nothing waits, and only then asks.
+Ten copies at once took 9 to 12 s for that step, where three had taken 41 s, both at a load of 30 to 40. A client that polls like that still slows such a room.
+
+## A ratio with too little room
+
+`crowds::large_bans_do_not_multiply_the_work_before_the_ban_of_their_sender` allows large bans four times the processor time of small ones, and failed once in 20 runs. Eight copies at once gave 2.2 to 3.5.
+Each reading of a stored ban went over its 6,000 fields three times, only to find that it is small enough to hand out. That now takes a search for two names. Twenty runs, ten at once, gave 1.29 to 1.42. The test is unchanged.
+
+## Two pauses in scenarios
+
+- `restored-room-outlasts-the-upgrade` needs a replica that has heard of no disk later than the backup's, and trusted a pause of 4 s. It now compares the replica's record before the backup and after its stop, and tries another room if they differ.
+- `vanished-ban-pins-no-member-whose-first-copy-has-failed` gave the member 20 s. Its third try comes after about 11 s, and its fourth after 20. The holders now stay until the member has the copy, for 90 s at most.

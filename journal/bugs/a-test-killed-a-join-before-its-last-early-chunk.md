@@ -10,5 +10,6 @@ That was true of five chunks. The state now has seventeen, so seven of the half'
 **Test.** 80 plain runs of the old test all passed. With one early range refused for 2.5 s, the old test failed three runs of three at CI's line, and the new one passed three of three.
 
 **What failed.** The first count included the newcomer's own user, but the file has the state before its join. The test then waited in vain whenever that user's hash fell into the early half. Three runs had missed that.
+A model that reviewed the second count saw that a slow join's second event may follow its first. The user is now counted if the verified state has one entry more than the room had.
 
 **Cost.** None. **Wrong guesses:** a gap that outdated the file, and a port that two tests shared.

@@ -1,7 +1,10 @@
 """Upgrades, rollbacks, moves and restores, done as the operator's guide says."""
 import os
 import shutil
+import sqlite3
+import tarfile
 import time
+from contextlib import closing
 from pathlib import Path
 
 from lib.clients import Person, become_member
@@ -262,21 +265,39 @@ def folder_from_before_a_move_is_old_after_an_early_start():
         require(server.membership(room, user) == "ban", "the old folder passes for current, and lacks an acknowledged ban")
 
 
-@set_up()
-def restore_a_deleted_room_and_upgrade(pause_s):
-    """Under the earlier version, a room is deleted on both replicas. With B off the list, A is restored from before that, and people talk
-    in the room again. Both are upgraded, and B is put back on the list. In the control A is upgraded before its restore."""
-    servers = a, b = running_replicas(Versioned, "AB")
-    require_alike(servers, room := a.create(), a.say(room))
+def disks_seen(folder):
+    """How far the earlier version has seen its replicas' disks get."""
+    with closing(sqlite3.connect(folder / "server.db")) as records:
+        return records.execute("SELECT name, value FROM blobs WHERE shelf = 'marks'").fetchall()
+
+
+def back_up_and_delete(a, b, pause_s):
+    """Leaves B stopped. Gives the room, A's backup, and whether B has heard of A's disk since."""
+    require_alike([a, b], room := a.create(), a.say(room))
     time.sleep(pause_s)
-    archive, settings = a.backup(), list(a.flags)
+    with tarfile.open(b.backup()) as earlier:
+        earlier.extractall(before := FOLDER / f"B-{time.monotonic_ns()}")
+    archive = a.backup()
     if not pause_s:
         # B hears of A's new run, which the backup lacks.
         a.stop(), a.start()
         b.stop(), b.start()
-    for server in servers:
+    for server in a, b:
         server.do("delete-room", room)
     b.stop()
+    return room, archive, disks_seen(shutil.copytree(b.data, before / "later")) != disks_seen(before)
+
+
+@set_up()
+def restore_a_deleted_room_and_upgrade(pause_s):
+    """Under the earlier version, a room is deleted on both replicas. With B off the list, A is restored from before that, and people talk
+    in the room again. Both are upgraded, and B is put back on the list. In the control A is upgraded before its restore."""
+    a, b = running_replicas(Versioned, "AB")
+    room, archive, has_heard = back_up_and_delete(a, b, pause_s)
+    # No pause makes sure of that, so another room is tried if it was too short.
+    while pause_s and has_heard:
+        room, archive, has_heard = back_up_and_delete(a, b.start(), pause_s)
+    settings = list(a.flags)
     a.drop_flags("--replica")
     a.is_earlier = not CONTROL
     a.restore(archive)

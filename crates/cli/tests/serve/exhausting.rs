@@ -225,7 +225,7 @@ fn merges_are_parked_only_up_to_the_limit() {
 #[test]
 fn fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them() {
     let node = Node::new().with("--set", "limits.ancient_entries=20").started();
-    let (_, member, join, far) = room_with_a_far_parent(&node);
+    let (room_id, member, join, far) = room_with_a_far_parent(&node);
     let merges = merges_with(&far, &member, &join, 2200);
     let bait = member.message(&[merges[2199].id()], &join, 0);
     let missing = || node.state_at(&bait).json["missing"].take();
@@ -239,7 +239,9 @@ fn fetched_merges_whose_far_parent_comes_last_go_on_only_while_somebody_has_them
     eventually(|| holds(&node, &bait) || missing()[0].is_string());
     assert!(!holds(&node, &bait));
     member.offer_ancestors(&merges);
-    eventually(|| holds(&node, &bait));
+    // Each question about the bait would have the room read all that still waits, between any two merges.
+    let waiting = || node.get(&room_path(&room_id, "state?inline=false")).json["waiting"].take();
+    eventually(|| waiting() == 0 && holds(&node, &bait));
 }
 
 #[test]
