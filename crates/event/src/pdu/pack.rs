@@ -248,7 +248,7 @@ impl Pdu {
     /// own that a signature had made too large. Others can take only the redacted copy of those.
     fn fit_to_hand_out(mut self) -> Pdu {
         self.drop_surplus_signatures(usize::MAX);
-        if self.needs_whole() || self.check_size().is_ok() {
+        if self.check_size().is_ok() || self.needs_whole() {
             return self;
         }
         Some(self.redacted()).filter(|redacted| redacted.check_size().is_ok()).unwrap_or(self)

@@ -201,10 +201,17 @@ impl Pdu {
 
     fn is_invite_by_third_party(&self) -> bool {
         self.state_key.is_some()
-            && self.membership() == Some(r#""invite""#)
-            && json::get(self.content(), "third_party_invite")
+            && self
+                .rare_field("third_party_invite")
                 .and_then(|invite| json::get(invite, "signed"))
                 .is_some_and(|signed| signed.starts_with('{'))
+            && self.membership() == Some(r#""invite""#)
+    }
+
+    /// A field of the content whose name needs no escape. Searching for that name costs far less than
+    /// going over thousands of fields, which a large event would pay at each reading.
+    fn rare_field(&self, name: &str) -> Option<&str> {
+        self.content().contains(name).then(|| json::get(self.content(), name))?
     }
 
     /// `Some` for a join that names an authoriser, with that user's server if it has one.
@@ -213,7 +220,7 @@ impl Pdu {
         if !may_name_one || self.usual_membership().is_some() {
             return None;
         }
-        let user = json::get(self.content(), "join_authorised_via_users_server")?;
+        let user = self.rare_field("join_authorised_via_users_server")?;
         (self.membership()? == r#""join""#).then(|| match json::string(user)? {
             Cow::Borrowed(user) => server_of(user).map(Cow::Borrowed),
             Cow::Owned(user) => server_of(&user).map(|server| server.to_owned().into()),
