@@ -8,6 +8,6 @@
 
 **Fix.** A start also takes the copy if the key is damaged, and if the key is the one that this folder last ran with and has appointed the noted one. The damaged file is kept.
 
-**Test.** The scenarios `damaged-key-does-not-destroy-its-sound-copy` and `old-folder-brings-no-retired-key-back`.
+**Test.** The scenarios `damaged-key-does-not-destroy-its-sound-copy`, `old-folder-brings-no-retired-key-back` and `snapshot-destroys-no-newer-signing-key`.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ ban. With 19 witnesses, of which the last three were in the room, no feed came a
 **Fix.** Only the holder of a place takes a request. An unconfirmed room gives its place up after 10 seconds if all are taken. The witnesses that signed last are named
 first, and the others by chance.
 
-**Test.** Two tests in `member::resting`. The scenarios `quiet-room-learns-of-a-ban-beside-rooms-without-witnesses` and `member-with-many-witnesses-is-fed` in
+**Test.** Two tests in `member::resting`. The scenarios `room-gets-its-turn-among-128-busy-ones`, `quiet-room-learns-of-a-ban-beside-rooms-without-witnesses` and `member-with-many-witnesses-is-fed` in
 `tools/known-issues`.
 
 **Cost.** None.
