@@ -5,7 +5,17 @@
 from typing import Any
 
 from .evidence import Evidence
-from .record import DUMMY, IN_DOUBT, MEMBER, MESSAGE, NEVER, NOTE, REDACTION, REGISTER, Line
+from .record import (
+    DUMMY,
+    IN_DOUBT,
+    MEMBER,
+    MESSAGE,
+    NEVER,
+    NOTE,
+    REDACTION,
+    REGISTER,
+    Line,
+)
 
 DELIVERY_SECONDS = 5
 
