@@ -13,3 +13,8 @@ That also excused runs that came after the acceptance, so [a restore drill's fol
 A replica's memory of a run is the same whether that run was before the acceptance or after it, unless clocks decide.
 
 **Test.** The scenario `returning-replica-raises-no-accepted-loss` is expected to fail. `replica-notices-an-old-disk-after-an-accepted-loss` and `restored-room-outlasts-the-upgrade-beside-a-replica-that-knows-of-the-loss` guard the other side.
+
+## An attempt to refute that
+
+A model that had written none of this tried a random mark for each acceptance, which every later run would carry. A replica that remembers a run without the mark would then know that it is no heir of that acceptance.
+But a drill's acceptance is unknown to the real server's later runs too, so the drill's folder would pass again. Only clocks, or a replica that hears of the acceptance at once, tell the two apart.

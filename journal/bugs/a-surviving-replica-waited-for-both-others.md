@@ -19,3 +19,8 @@ A farewell from both at a clean stop would be evidence, but only for an outage t
 **Test.** The scenario `survivor-syncs-once-one-replica-is-back` is expected to fail. `survivor-does-not-catch-up-with-an-old-folder`, `survivor-does-not-catch-up-with-an-old-disk` and `replica-s-former-machine-passes-for-no-intact-disk` guard the other side.
 
 **Cost.** None. The wait ends with the last replica, or with `accept-loss`.
+
+## An attempt to refute that
+
+A model that had written none of this read the proof, and found no way around it. The two majorities share only B, so C's ban is known to nobody else once B's disk is old. The room's other residents need not have it, since one copy is enough to acknowledge.
+A farewell is weaker than it looks: its sender may have started again while A was cut off. It is evidence only if that server then waits for A, and so gives up going on without it.

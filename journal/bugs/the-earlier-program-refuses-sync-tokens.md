@@ -11,3 +11,5 @@
 **Test.** The scenario `sync-token-outlasts-a-rollback` is expected to fail.
 
 **Cost.** After a rollback, each client has to sync afresh.
+
+A model that had written none of this read the earlier parser, and agrees. Its page tokens have room after a dot, but `/sync` does not read `since` as one of those. The case of the digits gives 8 bits at most, and a count of leading zeros about 16 in a request of any usual length.

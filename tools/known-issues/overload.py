@@ -295,7 +295,22 @@ def withheld_content_keeps_no_room_loaded():
     require(within(40, lambda: loaded_rooms(server) == 0), "40 quiet seconds after that server's ban, the room is still loaded")
 
 
-run([withheld_content_keeps_no_room_loaded,
+def stranger_in_many_rooms_keeps_no_other_room_closed():
+    """A server with 256 descriptors has 60 public rooms. One that speaks only Matrix joins as many as it can, and then says nothing.
+    The operator must still be able to make a room. In the control it joins five."""
+    with set_up():
+        server, other = Server("A"), Hostile()
+        server.flags += ["--set=limits.rooms_kept_loaded=0", "--set=limits.idle_room_ms=500"]
+        limit_descriptors(server, 256)
+        rooms, other.agent = create_rooms(server.start(), 60), "Synapse"
+    for room in rooms[:5 if CONTROL else 60]:
+        if other.try_join(server, room)[1].status != 200:
+            break
+    reply = patiently(30, lambda: server.call(f"{API}/rooms", {"creator": server.user}))
+    require(reply.status == 200, f"after 30 quiet seconds {loaded_rooms(server)} rooms are loaded, and a new room gets {reply}")
+
+
+run([withheld_content_keeps_no_room_loaded, stranger_in_many_rooms_keeps_no_other_room_closed,
      slow_histories_stop_no_other_room, crowd_of_clients_stops_no_server, long_polls_of_clients_block_no_send,
      steady_reader_gets_its_whole_answer, long_polls_cut_no_backup, rooms_with_hidden_history_are_unloaded,
      invite_is_taken_back_although_the_client_hangs_up, server_over_its_budget_is_denied_no_event,
