@@ -23,10 +23,25 @@ the timeline itself shows to be no ancestor. It searches the newest 512 entries 
 **Beside a gap.** Any open gap used to leave all hiding to the witnesses. Now a message is hidden if it descends from every unread event that the restriction leads to, since none of those can then lead to it.
 The scenario is `member-with-an-earlier-gap-shows-no-message-that-evades-a-ban`. Comparing the records' heights was written first, and is unsound: they count `auth_events`, and a sender chooses its `depth`.
 
-**Still open.** If the gap lies between the two, the member has the same events whether or not the ban descends from the message. Hiding it on suspicion would hide honest messages instead, and tell every reader `limited` after each such ban.
-Only a read that waits is right in both cases. `member-shows-no-message-that-evades-a-ban-beyond-a-gap` is expected to fail.
+## With a gap between the two
 
-## Seen once without a gap
+The member has the same events whether or not the ban descends from the message. We had written that only a read which waits is right in both cases, but the ban can wait instead.
+
+**Fix.** Before an update or a page of a gap is stored, `member/first_look.rs` searches for shown messages that its restrictions forbid. Where the timeline cannot tell, it has the restriction's entry proven, and asks the witnesses which of them are ancestors. The others are hidden in the same transaction.
+Hiding on suspicion would hide honest messages instead, and tell every reader `limited` after each such ban.
+
+**Test.** `member-shows-no-message-that-evades-a-ban-beyond-a-gap` and `member-shows-no-message-that-evades-a-ban-within-a-gap`.
+
+**Cost.** One more search of 512 entries for a frame with a restriction, and of up to 2,048 for a page. Beside a gap, the ban of a user who has spoken lately takes two more round trips, and does not come while the witnesses are silent.
+While the ban itself still lies in the gap, the state has it and the timeline has the message. The member says `has_gap` then.
+
+## Without a gap
 
 In the promise check's mixed layout, seed 83102, a member on default settings gave a moderator's message in its timeline 32 ms after it had shown that moderator's removal, which does not descend from the message.
-It said `has_gap: false`. Two changes of the power levels were concurrent. The cause is not traced, and there is no scenario.
+It said `has_gap: false`. Two changes of the power levels were concurrent. That record is lost. Reading the code gave three ways to this, and it is not known which one that run took, if any.
+
+| Way | Fix | Scenario |
+|---|---|---|
+| The member lacked the present power levels, and their proof took over 600 ms. It then stored the ban without a search | The search above needs no power levels, and waits for the ban's own proof | `member-shows-no-message-that-evades-a-ban-while-proofs-are-slow` |
+| The witnesses allowed a hidden message under the heads that it had asked about, and a ban came before their answer | Such an answer is dropped, and they are asked again | `member-gives-no-message-late-that-evades-a-newer-ban` |
+| It had shown an unmerged ban, and forgot that as soon as a feeder named no unmerged events | It remembers until the witnesses have signed that later heads lack nothing | `member-shows-no-message-after-an-unmerged-ban-that-its-next-feeder-lacks` |

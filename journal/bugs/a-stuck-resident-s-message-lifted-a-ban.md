@@ -53,10 +53,10 @@ Doing it only for a gap without any state event passed them all, and delivered i
 A witness took a member's event without any of those checks, and passed it on to Synapse.
 
 **Fix.** It puts a new event off for the same reasons as its own. That alone would only delay the reset, since the member offers its event until the gap is gone. So in a room that has put one off, or has an assumption,
-the witness also refuses an event whose fork would undo a later entry. It refuses no restriction for that: at first it did, and a moderator could dodge its ban (`moderator-cannot-dodge-a-member-s-ban`). Doing that in every room would cost a merge for each late event, and was not built.
+the witness also refuses an event whose fork would undo a later entry. Short of a crossed gap it refuses no restriction for that: at first it did, and a moderator could dodge its ban (`moderator-cannot-dodge-a-member-s-ban`). Doing that in every room would cost a merge for each late event, and was not built.
 
 **Test.** The scenario `member-s-message-behind-a-gap-lifts-no-ban`. Its gap is purged, so before the fix the message was acknowledged and never arrived.
 
 **Cost.** Members fall silent with their witnesses. A witness that restarts after a gap was filled takes the event like any late one.
 
-**Still open.** A member's parents never move beyond a crossed gap. If their fork would reset state, all its messages are refused until it joins again as a resident: `member-speaks-again-beyond-a-gap`.
+**Still open.** [A member's parents never move beyond a crossed gap](a-member-falls-silent-beyond-a-gap.md).

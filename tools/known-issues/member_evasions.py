@@ -1,5 +1,6 @@
 """What a member's timeline shows of the messages that are concurrent with a ban, a kick or a mute."""
 import json
+import threading
 
 from lib.federation import API, in_room, require_alike
 from lib.hostile import Hostile, canonical, event_id
@@ -14,7 +15,7 @@ class ModeratedRoom(Room):
     """A member, a moderator and some trolls, whose events are written by hand."""
 
     @set_up()
-    def __init__(self, trolls, judges=True):
+    def __init__(self, trolls, judges=True, meddle=lambda *_: None):
         super().__init__()
         self.moderator, self.trolls, self.member = Hostile(), [Hostile() for _ in range(trolls)], self.newcomer()
         self.joins = {it: it.become_member(self.admin, self.id)[0] for it in (self.moderator, *self.trolls)}
@@ -22,7 +23,7 @@ class ModeratedRoom(Room):
         self.settle()
         self.refused = set() if judges else {"shown"}
         for resident in [] if judges else self.residents:
-            Front(self.links, self.member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint in self.refused else None
+            Front(self.links, self.member, resident).meddle = lambda endpoint, *more: (503, b"") if endpoint in self.refused else meddle(endpoint, *more)
         self.reader = Reader(self.let_in(self.member), self.id)
 
     def spread(self, event):
@@ -136,9 +137,78 @@ def member_with_an_earlier_gap_shows_no_message_that_evades_a_ban():
     judge_beside_a_gap(is_after_gap=True)
 
 
+@must_hold
 def member_shows_no_message_that_evades_a_ban_beyond_a_gap():
     """The same, but the gap lies between the message and the ban."""
     judge_beside_a_gap(is_after_gap=False)
+
+
+@must_hold
+def member_shows_no_message_that_evades_a_ban_within_a_gap():
+    """The same, but the ban lies in the gap, and comes in a page. In the control it descends from the message."""
+    room = ModeratedRoom(1, judges=False)
+    troll = room.trolls[0]
+    with set_up():
+        require_alike(room.residents, room.id, start := room.admin.say(room.id))
+        evasion = room.speak(troll, goodbye := room.speak(troll, start, "goodbye"), "evades the ban")
+        require(within(30, lambda: evasion in room.page()), "the member lacks the message")
+        room.member.kill()
+        room.open_gap(ban := room.restrict(troll, evasion if CONTROL else goodbye, "ban"))
+        room.refused.remove("page")
+        require(page := within(60, lambda: ban in (it := room.page()) and it), "the member lacks the ban")
+    require(goodbye in page, "the ban hides its own ancestor")
+    require((evasion in room.page()) == CONTROL, "the timeline has the ban and a message that evades it")
+
+
+@must_hold
+def member_shows_no_message_that_evades_a_ban_while_proofs_are_slow():
+    """The member lacks the present power levels, and residents refuse all proofs for three seconds. Meanwhile a ban comes that
+    does not descend from a message. The witnesses judge nothing. In the control the proofs are given."""
+    room = ModeratedRoom(1, judges=False)
+    troll = room.trolls[0]
+    with set_up():
+        require_alike(room.residents, room.id, start := room.admin.say(room.id))
+        evasion = room.speak(troll, start, "evades the ban")
+        require(within(30, lambda: evasion in room.page()), "the member lacks the message")
+        room.refused |= set() if CONTROL else {"chunks"}
+        room.member.kill()
+        room.member.start()
+        room.await_calm(room.member)
+        ban = room.restrict(troll, start, "ban")
+    threading.Timer(3, room.refused.discard, ["chunks"]).start()
+    require(within(60, lambda: ban in room.page()), "the member lacks the ban")
+    require(evasion not in room.page(), "the timeline has the ban and a message that evades it")
+
+
+@must_hold
+def member_gives_no_message_late_that_evades_a_newer_ban():
+    """A message is hidden for a ban, which loses. While the witnesses' word that it may be shown is on its way, a second ban comes that
+    it evades too. After that nobody gives proofs or judges. In the control there is no second ban, and the message must come."""
+    is_asked, may_answer = threading.Event(), threading.Event()
+
+    def delay(endpoint, _, forward):
+        if endpoint == "shown":
+            answer = forward()
+            is_asked.set()
+            may_answer.wait(60)
+            return answer
+    room = ModeratedRoom(2, judges=False, meddle=delay)
+    troll, other = room.trolls
+    with set_up():
+        room.levels = room.set_levels(users={room.moderator.user: 100, other.user: 50})
+        require_alike(room.residents, room.id, fork := room.admin.say(room.id))
+        auth = [room.levels, room.joins[other], room.joins[troll]]
+        room.await_shown(room.member, ban := room.spread(other.event(room.id, MEMBER, {"membership": "ban"}, [fork], auth, state_key=troll.user)))
+        merge = room.merge(ban, message := room.speak(troll, fork, "evades both"))
+        require(message not in room.reader.read(), "the member shows a message that evades a ban")
+        room.refused.clear()
+        room.merge(merge, demotion := room.restrict(other, fork, "mute"))
+        require(is_asked.wait(30), "the member does not ask about the message")
+        if not CONTROL:
+            room.await_shown(room.member, room.restrict(troll, demotion, "ban"))
+            room.refused |= {"shown", "chunks"}
+    may_answer.set()
+    require(bool(within(30 if CONTROL else 5, lambda: message in room.reader.read())) == CONTROL, "the message comes after a ban that it evades")
 
 
 run([
@@ -146,4 +216,7 @@ run([
     member_gives_a_hidden_message_late_only_if_its_ban_has_lost,
     member_with_an_earlier_gap_shows_no_message_that_evades_a_ban,
     member_shows_no_message_that_evades_a_ban_beyond_a_gap,
+    member_shows_no_message_that_evades_a_ban_within_a_gap,
+    member_shows_no_message_that_evades_a_ban_while_proofs_are_slow,
+    member_gives_no_message_late_that_evades_a_newer_ban,
 ])

@@ -30,7 +30,7 @@ LEVELS = "m.room.power_levels"
 @must_hold
 def member_s_message_behind_a_gap_lifts_no_ban():
     """While a member's witness and feeder are down, a moderator on Synapse bans a troll and is demoted, and Synapse purges that.
-    The member's user speaks, and the witness then crosses that gap. In the control the gap has only messages."""
+    The member's user speaks, and the witness then crosses that gap. In the control the moderator keeps its power."""
     home, witness = Home(), Operated("W")
     feeder, member = Operated("F", [witness]), Operated("M", [witness], [witness])
     with set_up():
@@ -44,8 +44,8 @@ def member_s_message_behind_a_gap_lifts_no_ban():
             home.join(room, witness, token)
         await_state(witness, room, home.tell(room))
         await_event(home, member.say(room))
-        kept = make_gap(home, room, [witness, feeder], lambda: CONTROL or (
-            home.do(room, "ban", moderator, user_id=troll), home.send(room, LEVELS, {"users": {home.user: 100}}, "")))
+        kept = make_gap(home, room, [witness, feeder], lambda: (
+            home.do(room, "ban", moderator, user_id=troll), CONTROL or home.send(room, LEVELS, {"users": {home.user: 100}}, "")))
 
     def require_ban_to_outlast(reply):
         if reply.status == 200:
@@ -57,7 +57,12 @@ def member_s_message_behind_a_gap_lifts_no_ban():
 
     say = lambda: member.try_to_say(room, txn_id="once")
     if CONTROL:
-        return require(within(30, lambda: say().status == 200), "a harmless gap stops a message")
+        require(within(30, lambda: say().status == 200), "a harmless gap stops a message")
+        reply = say()
+        with set_up():
+            cross_by_hand(witness, room, home, kept)
+        require(reply.status == 200, f"the retry gets {reply}")
+        return require_ban_to_outlast(reply) and None
     reply = require_ban_to_outlast(say())
     require(reply.status in BUSY, f"behind the gap, the message gets {reply}")
     with set_up():

@@ -1,5 +1,6 @@
 """A member whose witness has crossed a gap."""
 from lib.clients import become_member
+from lib.federation import in_room
 from lib.gaps import (
     Home,
     await_event,
@@ -9,7 +10,7 @@ from lib.gaps import (
     start_together,
 )
 from lib.operating import Operated
-from lib.scenarios import CONTROL, Background, require, run, set_up, within
+from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 
 LEVELS = "m.room.power_levels"
 
@@ -23,7 +24,7 @@ class Scene:
         feeder, member = self.feeder, self.member = Operated("F", [witness]), Operated("M", [witness], [witness])
         start_together(home, witness, feeder, member)
         room = self.room = witness.create()
-        witness.send(room, LEVELS, {"users": {home.user: 100, f"@moderator:{home.name}": 50}}, state_key="")
+        witness.send(room, LEVELS, {"users": {home.user: 100, member.user: 50, f"@moderator:{home.name}": 50}}, state_key="")
         feeder.settle_in(room, [witness])
         become_member(member, room, feeder)
         home.join(room, witness)
@@ -54,6 +55,7 @@ def member_speaks_again_beyond_a_gap():
     scene.require_join_to_last(replies[-1:])
 
 
+@must_hold
 def member_s_second_message_behind_a_gap_undoes_no_join():
     """The member's user writes two messages, one after the other, which are put off. The gap is then crossed. In the control it writes one."""
     scene = Scene()
@@ -62,6 +64,7 @@ def member_s_second_message_behind_a_gap_undoes_no_join():
     return scene.require_join_to_last(replies)
 
 
+@must_hold
 def member_s_messages_at_once_beyond_a_gap_undo_no_join():
     """Once the gap is crossed, the member's users write five messages at once. In the control they write one."""
     scene = Scene()
@@ -70,4 +73,44 @@ def member_s_messages_at_once_beyond_a_gap_undo_no_join():
     return scene.require_join_to_last([it.result() for it in sends])
 
 
-run([member_speaks_again_beyond_a_gap, member_s_second_message_behind_a_gap_undoes_no_join, member_s_messages_at_once_beyond_a_gap_undo_no_join], seconds=240)
+@must_hold
+def restarted_member_s_message_behind_a_gap_undoes_no_join():
+    """A message is put off, and the member is killed and started. The gap is then crossed. In the control it keeps running."""
+    scene = Scene()
+    reply = scene.member.try_to_say(scene.room)
+    with set_up():
+        CONTROL or (scene.member.kill(), scene.member.start())
+    scene.cross()
+    return scene.require_join_to_last([reply])
+
+
+@must_hold
+def member_s_ban_beyond_a_gap_undoes_no_join():
+    """Once the gap is crossed, the member's user bans a stranger. In the control it writes a message."""
+    scene = Scene()
+    scene.cross()
+    ban = {"sender": scene.member.user, "user_id": "@stranger:elsewhere.invalid", "membership": "ban"}
+    reply = scene.member.try_to_say(scene.room) if CONTROL else scene.member.call(in_room(scene.room, "membership"), ban)
+    return scene.require_join_to_last([reply])
+
+
+@must_hold
+def member_that_becomes_a_resident_beyond_a_gap_speaks_and_undoes_no_join():
+    """A message is put off, and stays so. The member's operator names a source, and joins again as a resident.
+    Its user must then be heard. In the control it has written nothing before."""
+    scene = Scene()
+    member, room = scene.member, scene.room
+    replies = [] if CONTROL else [member.try_to_say(room)]
+    with set_up():
+        member.kill()
+        member.flags += [f"--set=assume.from={scene.home.name}", "--set=assume.patience_s=2"]
+        member.start()
+    replies.append(member.join(room, [scene.home], "resident", 60))
+    require(within(60, lambda: replies.append(member.try_to_say(room)) or replies[-1].status == 200), f"its user gets {replies[-1]}, {replies[:2]}")
+    await_event(scene.home, replies[-1].json["event_id"], 60)
+    return scene.require_join_to_last(replies[:2])
+
+
+run([member_speaks_again_beyond_a_gap, member_s_second_message_behind_a_gap_undoes_no_join, member_s_messages_at_once_beyond_a_gap_undo_no_join,
+     restarted_member_s_message_behind_a_gap_undoes_no_join, member_s_ban_beyond_a_gap_undoes_no_join,
+     member_that_becomes_a_resident_beyond_a_gap_speaks_and_undoes_no_join], seconds=240)

@@ -4,6 +4,7 @@ mod before_removal;
 mod create;
 mod dummy;
 mod holds;
+pub(crate) mod old_parents;
 mod overtaken;
 mod plan_erasure;
 mod plans;
@@ -19,7 +20,7 @@ use roomstate_protocol::Timers;
 
 pub use self::create::NewRoom;
 use self::overtaken::would_undo;
-pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, fork_resets, supersedes};
+pub(crate) use self::overtaken::{SUPERSEDED, can_be_superseded, supersedes};
 pub use self::plans::{Elsewhere, Plan, Planner, Taker};
 pub use self::retries::{Transaction, Turns};
 use self::signer::Signer;

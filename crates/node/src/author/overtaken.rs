@@ -130,7 +130,7 @@ fn last_parent_of(room: &LiveRoom, event: &Pdu) -> Position {
 }
 
 /// Whether a later entry is lost at the merge of the present with the parents of `planned`.
-pub(crate) fn fork_resets(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
+pub(super) fn fork_resets(room: &mut LiveRoom, planned: &Pdu) -> Result<bool, JobError> {
     let last_parent = last_parent_of(room, planned);
     // Nothing is lost unless one state event has come after another.
     if accepted_after(room, last_parent).filter(|&it| room.key_at(it).is_some()).nth(1).is_none() {

@@ -1,7 +1,6 @@
 //! What a resident does for members: it feeds them, proves what they ask for, and takes their
 //! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
-mod old_parents;
 mod packing;
 mod policy;
 mod publishing;

@@ -29,10 +29,10 @@ use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::old_parents::{MAX_NEW_CONFLICT, require_no_reset};
 use super::publishing::Application;
 use super::{Feeds, packing};
 use crate::author::Transaction;
+use crate::author::old_parents::{MAX_NEW_CONFLICT, require_no_reset, unguarded};
 use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
@@ -400,7 +400,9 @@ pub(super) async fn deliver(
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
-    let (wire::Delivery { events, committed }, room) = (request.json()?, feeds.room(&room_id)?);
+    let (wire::Delivery { events, committed, acknowledged }, room) =
+        (request.json()?, feeds.room(&room_id)?);
+    let acknowledged = acknowledged.unwrap_or(committed).min(committed).min(events.len());
     require_at_most(events.len(), MAX_DELIVERED, "events")?;
     let (sender, mut verified) = (request.sender(), Vec::<Verified>::new());
     // Signatures are checked before the door sees an event, and any stranger gets this far.
@@ -420,7 +422,7 @@ pub(super) async fn deliver(
     let mut cited = Vec::from_iter(verified.iter().flat_map(|it| it.prev_events()).copied());
     cited.retain(|id| verified.iter().all(|event| event.id() != *id));
     until_resolved(&room, cited).await?;
-    if verified.len() > committed {
+    if verified.len() > acknowledged {
         until_current(&room).await;
     }
 
@@ -428,8 +430,9 @@ pub(super) async fn deliver(
     let receipt = errors::detached(async move {
         let noting = relay.clone();
         let payer = sender.clone();
-        let admit =
-            move |room: &mut LiveRoom| admit_all(room, sender, verified, committed, &*noting);
+        let admit = move |room: &mut LiveRoom| {
+            admit_all(room, sender, verified, (acknowledged, committed), &*noting)
+        };
         let receipt = room.run_as(payer, Priority::Live, admit).await;
         relay.pass_on(&room);
         Ok(receipt?)
@@ -468,15 +471,16 @@ fn admit_all(
     room: &mut LiveRoom,
     sender: Sender,
     events: Vec<Verified>,
-    committed: usize,
+    (acknowledged, committed): (usize, usize),
     relay: &dyn MatrixRelay,
 ) -> Result<Receipt, JobError> {
     room.require_serving()?;
     // Nobody would take the events from a server that is out of the room.
     crate::rooms::require_not_left_behind(room)?;
     let (mut delivery, count) = (Delivery::in_order(Source::Pushed(sender)), events.len());
+    let unguarded = unguarded(room, &Vec::from_iter(events.iter().map(|it| &**it)), acknowledged);
     for (saved, event) in events.into_iter().enumerate() {
-        let allowed = check_now(room, &event, saved < committed);
+        let allowed = check_now(room, &event, saved < committed, saved >= unguarded);
         let is_invalid = allowed.is_ok();
         match allowed.and_then(|()| admit_one(room, &mut delivery, event, relay)) {
             Ok(()) => {}
@@ -491,16 +495,20 @@ fn admit_all(
 
 /// Unlike an event that another resident has taken, a member's is refused if it would soft-fail.
 /// Its user is then told, and nobody has to merge it. For a committed event it is too late for that.
-fn check_now(room: &mut LiveRoom, event: &Pdu, is_committed: bool) -> Result<(), JobError> {
+fn check_now(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    is_committed: bool,
+    is_guarded: bool,
+) -> Result<(), JobError> {
     if room.position(&event.id()).is_some() {
         return Ok(());
     }
     room.present().check_acl(event.origin())?;
-    if is_committed && room.present().is_in_room(event.origin())? {
-        return Ok(());
+    if !(is_committed && room.present().is_in_room(event.origin())?) {
+        room.present().check(event)?;
     }
-    room.present().check(event)?;
-    require_no_reset(room, event)
+    if is_guarded { require_no_reset(room, event) } else { Ok(()) }
 }
 
 fn admit_one(

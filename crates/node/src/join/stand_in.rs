@@ -78,7 +78,8 @@ impl Joins {
     }
 
     async fn is_saved_by(&self, server: &ServerName, event: &Pdu) -> bool {
-        let delivery = Delivery { events: vec![Raw::from(event)], committed: 1 };
+        let delivery =
+            Delivery { events: vec![Raw::from(event)], committed: 1, acknowledged: None };
         let request = self.parts.client.post(server, room_path(event.room_id(), "deliver"));
         let request = request.json(&delivery).timeout(Timers::DEFAULT.feed.member_patience);
         let receipt = async { request.max_response_bytes(16 << 10).send().await?.json().await };

@@ -16,10 +16,11 @@ use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::ending::Successor;
-use super::outgoing::{Outgoing, acknowledged, committed};
+use super::outgoing::{Commitment, Outgoing, acknowledged, committed};
 use super::progress::{OUTBOX, OWED};
 use super::quorum::Requests;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies, own_joins, transactions};
+use crate::rooms::restricts;
 
 /// So many events that were given up are remembered, for the requests that still wait for them.
 const MAX_GIVEN_UP: usize = 4096;
@@ -31,7 +32,7 @@ const ROUNDS: usize = 2;
 #[derive(Clone)]
 pub(super) struct Refusal {
     pub event: EventId,
-    reason: String,
+    pub reason: String,
     /// No honest server takes it, whatever the room's state.
     pub is_invalid: bool,
 }
@@ -77,7 +78,7 @@ impl Member {
                 let at_once =
                     if self.policy.is_met_by(&recipients) { known } else { witnesses.len() };
                 let offered =
-                    self.offer((witnesses, at_once), &outbox[..=index], committed(&outbox));
+                    self.offer((witnesses, at_once), &outbox[..=index], Commitment::of(&outbox));
                 if let Err(error) = offered.await {
                     failure = error.to_string();
                 }
@@ -115,16 +116,24 @@ impl Member {
         &self,
         witnesses: (Vec<ServerName>, usize),
         events: &[Outgoing],
-        committed: usize,
+        commitment: Commitment,
     ) -> Result<(), MemberError> {
-        let Outcome::Refused(refusal) = self.hand_to_enough(witnesses, events, committed).await?
+        let Outcome::Refused(refusal) = self.hand_to_enough(witnesses, events, commitment).await?
         else {
             return Ok(());
         };
-        let was_committed = events.iter().take(committed).any(|it| it.pdu.id() == refusal.event);
+        let was_committed =
+            events.iter().take(commitment.committed).any(|it| it.pdu.id() == refusal.event);
+        let last = events.last().map(|it| it.pdu.id());
         // An event that is being made may cite this one.
         let _turn = self.authoring.lock().await;
         self.write(move |member, database, view| {
+            // A restriction can take the refused event along, so it is offered before it is given up.
+            let mut later = view.beyond_heads().rev().take_while(|it| Some(it.id()) != last);
+            if !refusal.is_invalid && later.any(restricts) {
+                return Ok(());
+            }
+            drop(later);
             give_up(member, database, view, &refusal, was_committed)
         })
         .await
@@ -135,11 +144,11 @@ impl Member {
         &self,
         (mut witnesses, at_once): (Vec<ServerName>, usize),
         events: &[Outgoing],
-        committed: usize,
+        commitment: Commitment,
     ) -> Result<Outcome, MemberError> {
         witnesses.retain(|name| !self.services.convictions.is_convicted(name));
         let mut requests =
-            Requests::new(witnesses, at_once, |witness| self.hand_to(witness, events, committed));
+            Requests::new(witnesses, at_once, |witness| self.hand_to(witness, events, commitment));
         let (mut savers, mut refusals, mut unseconded) =
             (Vec::new(), Vec::<(ServerName, Refusal)>::new(), None);
         let mut failure = "the witnesses do not agree".to_owned();
@@ -174,7 +183,7 @@ impl Member {
         tracing::debug!(room = %self.room_id(), ?savers, "delivered");
         self.contacts.lock().recipients = savers.clone();
         if !self.policy.acknowledge(&savers) {
-            let second = Box::pin(self.second_holder(&savers[0], events, committed)).await?;
+            let second = Box::pin(self.second_holder(&savers[0], events, commitment)).await?;
             self.note_saved(second, events).await?;
         }
         Ok(Outcome::Saved(savers))
@@ -185,7 +194,7 @@ impl Member {
         &self,
         witness: ServerName,
         events: &[Outgoing],
-        committed: usize,
+        commitment: Commitment,
     ) -> Result<Option<Refusal>, ClientError> {
         let lacking = lacked_by(&witness, events);
         if lacking.is_empty() {
@@ -195,9 +204,10 @@ impl Member {
             true => self.require_reader(&witness).await?,
             false => Box::pin(self.require_joined_user(&witness)).await?,
         }
-        let committed = committed.saturating_sub(events.len() - lacking.len());
+        let Commitment { acknowledged, committed } = commitment.after(events.len() - lacking.len());
         let events = lacking.iter().map(|event| Raw::from(&event.pdu)).collect();
-        let request = self.post(&witness, "deliver", &Delivery { events, committed });
+        let delivery = Delivery { events, committed, acknowledged: Some(acknowledged) };
+        let request = self.post(&witness, "deliver", &delivery);
         let request = request.timeout(TIMERS.feed.member_patience).max_response_bytes(16 << 10);
         let Receipt { saved, refusal, is_invalid } = request.send().await?.json().await?;
         let reason = refusal.unwrap_or_default();
@@ -235,7 +245,7 @@ fn lacked_by<'a>(witness: &ServerName, events: &'a [Outgoing]) -> &'a [Outgoing]
 
 /// Drops what a refusal keeps out of the room. An event that may have been acknowledged stays,
 /// unless it is invalid or cites an invalid one.
-fn give_up(
+pub(super) fn give_up(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
@@ -249,7 +259,7 @@ fn give_up(
         // A join is withdrawn as a whole, by those who look after it.
         (true, _) if *refused == view.progress.join => return Ok(()),
         (true, _) => index,
-        // Only a server that is not in the room has a committed event refused.
+        // The server is not in the room, or the event would undo what has come in a gap.
         (false, true) => index.max(acknowledged(&view.outbox)),
         (false, false) if index < committed(&view.outbox) => return Ok(()),
         (false, false) => index,
@@ -320,8 +330,8 @@ async fn offer_again(member: &Member) {
     let asked = (witnesses, member.policy.threshold());
     let offered = match signed {
         // Enough witnesses have signed for them, so others' refusals give none up.
-        Ok(_) => member.hand_to_enough(asked, &all, committed(&outbox)).await.map(drop),
-        Err(_) => member.offer(asked, &all, committed(&outbox)).await,
+        Ok(_) => member.hand_to_enough(asked, &all, Commitment::of(&outbox)).await.map(drop),
+        Err(_) => member.offer(asked, &all, Commitment::of(&outbox)).await,
     };
     if offered.is_err() {
         member.relay_ancestors(&Vec::from_iter(all.into_iter().map(|it| it.pdu))).await;

@@ -17,7 +17,7 @@ use super::{Inner, View, forgotten};
 use crate::rooms::Levels;
 
 /// So many of the newest entries are searched in the transaction that shows a restriction.
-const SEARCHED_AT_ONCE: u64 = 512;
+pub(super) const SEARCHED_AT_ONCE: u64 = 512;
 /// Beside a gap, each unread parent on a restriction's way costs a pass. More are left to the witnesses.
 const MOST_UNREAD: usize = 16;
 
@@ -49,6 +49,12 @@ impl Search {
         Self { forbidden, parents, has_gap, above_holes, backfilled }
     }
 
+    /// Lets the way to a message lead through events that are about to be appended.
+    pub fn with_frame(mut self, events: &[Pdu], has_holes: bool) -> Self {
+        self.parents.extend(events.iter().map(|it| (it.id(), it.prev_events().into())));
+        Self { has_gap: self.has_gap || has_holes, ..self }
+    }
+
     pub fn read(
         mut self,
         member: &Inner,
@@ -73,6 +79,13 @@ impl Search {
             }
         }
         Ok(self)
+    }
+
+    /// Like [`finish`](Self::finish), where the timeline may have `more` entries before those that were read.
+    pub fn finish_part(mut self, more: bool) -> Vec<Evasions> {
+        let open = if more { std::mem::take(&mut self.backfilled) } else { BTreeSet::new() };
+        let narrow = |Evasions { messages, sure }| Evasions { messages, sure: &sure - &open };
+        self.finish().into_iter().map(narrow).collect()
     }
 
     pub fn finish(self) -> Vec<Evasions> {
@@ -141,11 +154,10 @@ pub(super) fn hide_newest(
     }
     let extent = view.progress.timeline;
     let start = extent.first.max(extent.next.saturating_sub(SEARCHED_AT_ONCE));
-    let mut search =
+    let search =
         Search::new(restrictions, &view.progress).read(member, database, start..extent.next)?;
-    let open =
-        if start > extent.first { std::mem::take(&mut search.backfilled) } else { BTreeSet::new() };
-    hide(member, database, view, search.finish().iter().flat_map(|it| &it.sure - &open).collect())
+    let found = search.finish_part(start > extent.first);
+    hide(member, database, view, found.into_iter().flat_map(|it| it.sure).collect())
 }
 
 /// Hides messages until the witnesses have judged them.

@@ -35,7 +35,8 @@ use super::redactions::Reaches;
 use super::residents::Miss;
 use super::resting::Rest;
 use super::unmerged::LastUpdate;
-use super::{Inner, Member, TIMERS, View, evasions, removal, timeline};
+use super::{Inner, Member, TIMERS, View, evasions, first_look, removal, timeline};
+use crate::rooms::restricts;
 use crate::witness::Inquiry;
 
 /// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
@@ -505,12 +506,18 @@ async fn try_to_take(
     let removals = timeout(TIMERS.feed.member_hedge, removals).await.ok().and_then(Result::ok);
     let levels =
         frame.events.iter().map(|it| &it.pdu).filter(|it| Some(it.id()) == frame.power_levels);
-    let restrictions = removals.into_iter().flatten().chain(levels.cloned()).collect();
+    let restrictions = Vec::from_iter(removals.into_iter().flatten().chain(levels.cloned()));
+    let has_holes = frame.events.iter().any(|it| restricts(&it.pdu))
+        && member.has_holes(frame, &checked.verified.seals).await?;
+    let place = first_look::Place::Update { has_holes, passing: &restrictions };
+    let look = Box::pin(member.first_look((&finding.at, finding.state_hash), frame, place)).await?;
     let events = frame.events.len();
     let signers = signers_of(&checked.signatures);
     let take = move |member: &Inner, database: &mut Database, view: &mut View| {
         let restrictions = evasions::not_yet_merged(member, database, restrictions)?;
+        let start = view.progress.timeline.next;
         let Some(age) = take(member, database, view, checked, &reaches)? else { return Ok(None) };
+        look.hide(member, database, view, start)?;
         evasions::hide_newest(member, database, view, restrictions).map(|()| Some(age))
     };
     let age = member.write(take).await?;
@@ -559,9 +566,10 @@ fn take(
         member.doubt_own_joins();
         view.progress.own.note_jump();
     }
-    // The state decides from here on, also if the feeder's side has never had those bans.
-    if unmerged == 0 {
-        view.progress.unmerged_bans.clear();
+    // A feeder may merely lack those bans. The state decides once the witnesses miss none in its heads.
+    let misses_none = unmerged == 0 && age.longest() <= now().since(view.unmerged_ban_at);
+    if misses_none && !std::mem::take(&mut view.progress.unmerged_bans).is_empty() {
+        view.note_suspect();
     }
     let heads = events.iter().filter(|event| finding.at.events().contains(&event.pdu.id()));
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);

@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use super::ending::Ending;
 use super::entries::{entry_at, entry_of};
 use super::extent::LARGEST_GAP;
+use super::first_look::{FirstLook, Place};
 use super::paging::Wanted;
 use super::progress::{Gap, OWED, OWN_COPIES, Part, Progress, ids_of};
 use super::redactions::Reaches;
@@ -275,6 +276,12 @@ async fn fill_some(member: &Member, part: Part, filler: &mut Filler) -> Option<D
     let mut page = page?;
     tracing::debug!(?source, ?part, events = page.frame.events.len(), "a page of a gap has come");
     let reaches = member.judge_page(&wanted, &mut page.frame).await.ok()?;
+    let took = now().since(began);
+    let place = Place::Gap { opened_at: gap.opened_at };
+    let look = match progress.ending {
+        None => Box::pin(member.first_look((&at, state_hash), &page.frame, place)).await.ok()?,
+        Some(_) => FirstLook::default(),
+    };
     let is_last = page.frame.events.is_empty() && from.len() <= MAX_PAGE_STARTS;
     let bytes = page.bytes;
     // One backdated event must not slow down the newer ones behind it.
@@ -289,10 +296,12 @@ async fn fill_some(member: &Member, part: Part, filler: &mut Filler) -> Option<D
         if is_over || !is_same_gap || is_outdated(member, database, &page.frame, since)? {
             return Ok(BTreeSet::new());
         }
-        narrow_gap(member, database, view, (part, &asked), page, &reaches)
+        let start = view.progress.timeline.next;
+        let passed_over = narrow_gap(member, database, view, (part, &asked), page, &reaches)?;
+        look.hide(member, database, view, start).map(|()| passed_over)
     };
     *passed_over = member.write(narrow).await.ok()?;
-    let rest = if can_wait { now().since(began) * REST_AFTER_OLD_PAGE } else { Duration::ZERO };
+    let rest = if can_wait { took * REST_AFTER_OLD_PAGE } else { Duration::ZERO };
     let least = Duration::from_secs(bytes as u64) / BYTES_A_SECOND;
     (!is_last).then_some(rest.min(TIMERS.feed.member_old_gap).max(least))
 }

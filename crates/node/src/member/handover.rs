@@ -8,13 +8,16 @@ use roomstate_federation::now;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
+use super::delivery::{Refusal, give_up};
 use super::ending::{Ending, Handover};
 use super::entries::{Row, blank_at, entry_at};
 use super::extent::LARGEST_GAP;
+use super::outgoing::{Commitment, Outgoing};
 use super::own_copies::Left;
 use super::progress::{OWED, Progress, ids_of};
 use super::timeline::{has_had, prune};
 use super::{Inner, Member, TIMERS, View, links, outgoing, suspects};
+use crate::author::old_parents::{require_no_reset, unguarded};
 use crate::keys::Verified;
 use crate::policy_server::Approval;
 use crate::rooms::member_erasures;
@@ -40,6 +43,8 @@ struct Survey {
     is_stranded: bool,
     /// Whether the room has taken all of our state events that have left the outbox.
     has_own_copies: bool,
+    /// The first event in the outbox that would undo what has come in a gap.
+    resetting: Option<Refusal>,
 }
 
 /// Whether a room may take over, by what it has of the member's events.
@@ -101,6 +106,9 @@ impl Member {
                 for id in survey.lacked.iter().map(|it| &it.0) {
                     links::note(member, database, id)?;
                 }
+                if let Some(refusal) = &survey.resetting {
+                    give_up(member, database, view, refusal, true)?;
+                }
                 end_timeline(member, database, view, handover)?;
                 member.services.context.refusals.take_over(&member.refusals);
             }
@@ -160,7 +168,7 @@ impl Progress {
 fn take_over(
     room: &mut LiveRoom,
     View { progress, outbox, .. }: View,
-    Survey { until, blanks, lacked, refused, is_stranded, has_own_copies }: &mut Survey,
+    Survey { until, blanks, lacked, refused, is_stranded, has_own_copies, resetting }: &mut Survey,
 ) -> Result<Option<Handover>, JobError> {
     lacked.retain(|(id, _)| room.position(id).is_none());
     // A room that got one of these only after the handover would show it a second time.
@@ -175,14 +183,9 @@ fn take_over(
         return Ok(None);
     }
     refused.iter().try_for_each(|id| crate::policy::note_answer(room, id, false))?;
-    let committed = outgoing::committed(&outbox);
-    for (index, event) in outbox.iter().map(|event| event.pdu.clone()).enumerate() {
-        if room.position(&event.id()).is_none()
-            && event.prev_events().iter().all(|id| room.holds(id))
-            && (index < committed || room.present().check(&event).is_ok())
-        {
-            let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
-        }
+    match admit_outbox(room, &outbox) {
+        Err(error) if error.retry_after().is_some() => return Ok(None),
+        refusal => *resetting = refusal?,
     }
     let heads = progress.head_ids();
     let acknowledged = outbox[..outgoing::acknowledged(&outbox)].iter().map(|it| it.pdu.id());
@@ -204,6 +207,30 @@ fn take_over(
     let events = blanks.iter().filter(is_whole).copied().chain(others).collect();
     let newest = room.id_at(room.end().back(1));
     Ok(Some(Handover { events, repeats: Vec::new(), first: 0, is_limited, newest }))
+}
+
+/// Takes our events as a witness would. Stops at one that is put off or refused at a gap.
+fn admit_outbox(room: &mut LiveRoom, outbox: &[Outgoing]) -> Result<Option<Refusal>, JobError> {
+    let Commitment { acknowledged, committed } = Commitment::of(outbox);
+    let events = Vec::from_iter(outbox.iter().map(|it| &it.pdu));
+    let unguarded = unguarded(room, &events, acknowledged);
+    for (index, event) in events.into_iter().enumerate() {
+        if room.position(&event.id()).is_some()
+            || !event.prev_events().iter().all(|id| room.holds(id))
+            || index >= committed && room.present().check(event).is_err()
+        {
+            continue;
+        }
+        match (index >= unguarded).then(|| require_no_reset(room, event)) {
+            Some(Err(error)) if error.is_forbidden() => {
+                let (event, reason) = (event.id(), error.to_string());
+                return Ok(Some(Refusal { event, reason, is_invalid: false }));
+            }
+            Some(Err(error)) => return Err(error),
+            _ => _ = Delivery::new(Source::Operator).admit(room, Verified::own(event.clone()))?,
+        }
+    }
+    Ok(None)
 }
 
 /// Puts the timeline's last events before those of the `handover` that it lacks, and ends the membership.

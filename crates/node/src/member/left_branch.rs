@@ -6,12 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::{ClientError, escape, now_ms};
+use roomstate_room::SERVER_ACL;
 use serde::{Deserialize, Serialize};
 
 use super::residents::Miss;
 use super::{Member, MemberError, TIMERS};
+use crate::rooms::{acl_allows, membership_of};
 
 /// So much of a branch is held at once. Of a longer one, the oldest part goes first.
 const MOST_BYTES: usize = 32 << 20;
@@ -39,7 +41,25 @@ impl Member {
             return;
         }
         let Ok(ancestors) = self.fetch_left_branch(events).await else { return };
-        join_all(Vec::from_iter(self.witnesses()).iter().map(|it| self.push(it, &ancestors))).await;
+        if !ancestors.is_empty() {
+            join_all(Vec::from_iter(self.witnesses()).iter().map(|it| self.relay(it, &ancestors)))
+                .await;
+        }
+    }
+
+    /// Sends a witness as much of a branch as it may read. The operator's choice gives it no right to others' events.
+    async fn relay(&self, witness: &ServerName, branch: &[Pdu]) -> Result<(), ClientError> {
+        // A witness without a user follows the room through its replicas.
+        if !self.timed_signers().contains(witness) {
+            Box::pin(self.require_joined_user(witness)).await?;
+        }
+        // Our state shows in a later round whether it has stayed.
+        for (index, event) in branch.iter().enumerate() {
+            if may_remove(event, witness) && !self.is_held_by(witness, &[event.id()]).await {
+                return self.push(witness, &branch[..=index]).await;
+            }
+        }
+        self.push(witness, branch).await
     }
 
     async fn fetch_left_branch(&self, events: &[Pdu]) -> Result<Vec<Pdu>, MemberError> {
@@ -113,4 +133,11 @@ impl Member {
         }
         Ok(())
     }
+}
+
+/// Whether an event may end a server's right to read what follows it.
+pub(super) fn may_remove(event: &Pdu, server: &str) -> bool {
+    let is_its_user = event.state_key().is_some_and(|user| server_of(user) == Some(server));
+    is_its_user && matches!(membership_of(event).as_deref(), Some("ban" | "leave"))
+        || event.event_type() == SERVER_ACL && !acl_allows(event.content(), server)
 }

@@ -20,6 +20,7 @@ mod entries;
 mod error;
 mod evasions;
 mod extent;
+mod first_look;
 mod following;
 mod forgotten;
 mod gaps;
@@ -229,6 +230,8 @@ struct View {
     second_looks: Option<u64>,
     /// Events whose ancestors may need [spare copies](spare_copies), newest first.
     unspread: Vec<EventId>,
+    /// No unmerged ban has been shown since then.
+    unmerged_ban_at: Time,
 }
 
 /// How this server stands in a room of which it is a member.
@@ -501,6 +504,7 @@ impl Members {
             owed: 0,
             second_looks: None,
             unspread: Vec::new(),
+            unmerged_ban_at: now().time,
         }
     }
 
@@ -541,6 +545,7 @@ impl View {
             owed: 0,
             second_looks: None,
             unspread: Vec::new(),
+            unmerged_ban_at: now().time,
         }
     }
 }
@@ -845,6 +850,7 @@ impl Member {
             let before = view.progress.clone();
             let result = member.services.context.records.transact(|database| {
                 let result = change(member, database, &mut view)?;
+                view.progress.first_unsaved = outgoing::first_unsaved(&view.outbox);
                 if view.progress.differs_on_disk_from(&before) {
                     member.tables.store_progress(database, &view.progress)?;
                 }

@@ -33,6 +33,11 @@ impl Inner {
         if self.chosen_by() == ChosenBy::Operator || !is_fed {
             return self.contacts.lock().recipients.clone();
         }
+        self.timed_signers()
+    }
+
+    /// The witnesses that have signed our present heads with a time, as none does that is out of the room.
+    pub(super) fn timed_signers(&self) -> Vec<ServerName> {
         let signatures = self.view.borrow().progress.signatures().into_iter();
         signatures
             .filter(|it| it.freshness != Freshness::UNKNOWN)

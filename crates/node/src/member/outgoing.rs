@@ -40,13 +40,46 @@ impl Outgoing {
     }
 }
 
+/// How many of some events, from the first on, are [`acknowledged`] and [`committed`].
+#[derive(Clone, Copy)]
+pub(super) struct Commitment {
+    pub acknowledged: usize,
+    pub committed: usize,
+}
+
+impl Commitment {
+    pub fn of(outbox: &[Outgoing]) -> Self {
+        Self { acknowledged: acknowledged(outbox), committed: committed(outbox) }
+    }
+
+    /// The same without so many of the first events.
+    pub fn after(self, skipped: usize) -> Self {
+        let [acknowledged, committed] =
+            [self.acknowledged, self.committed].map(|it| it.saturating_sub(skipped));
+        Self { acknowledged, committed }
+    }
+}
+
+/// The event from which on none has been acknowledged.
+pub(super) fn first_unsaved(outbox: &[Outgoing]) -> Option<EventId> {
+    outbox.get(acknowledged(outbox)).map(|it| it.pdu.id())
+}
+
+/// The outbox of an earlier run, which has stored its [`first_unsaved`] event.
+pub(super) fn reopen(events: Vec<Pdu>, first_unsaved: Option<EventId>) -> Vec<Outgoing> {
+    let mut outbox = Outgoing::restored(events);
+    let unsaved = outbox.iter_mut().skip_while(|it| Some(it.pdu.id()) != first_unsaved);
+    unsaved.for_each(|it| it.is_restored = false);
+    outbox
+}
+
 /// How many events, from the first on, may have been acknowledged.
 pub(super) fn acknowledged(outbox: &[Outgoing]) -> usize {
     let last = outbox.iter().rposition(Outgoing::may_be_saved);
     last.map_or(0, |last| last + 1)
 }
 
-/// How many events, from the first on, can no longer be taken back: they may have been
+/// How many events, from the first on, are stored even if they soft-fail: they may have been
 /// acknowledged, or a later one cites them.
 pub(super) fn committed(outbox: &[Outgoing]) -> usize {
     acknowledged(outbox).max(outbox.len().saturating_sub(1))

@@ -14,7 +14,7 @@ use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::delivery::{Outcome, Refusal};
-use super::outgoing::Outgoing;
+use super::outgoing::{Commitment, Outgoing};
 use super::own_copies;
 use super::progress::{OUTBOX, OWED};
 use super::{Inner, Member, MemberError, TIMERS, View};
@@ -144,7 +144,8 @@ impl Member {
         witnesses.sort_by_key(|name| !signers.contains(name));
         let outgoing = Vec::from_iter(events.iter().cloned().map(Outgoing::new));
         let asked = (witnesses, self.policy.threshold());
-        match self.hand_to_enough(asked, &outgoing, events.len()).await {
+        let all = Commitment { acknowledged: events.len(), committed: events.len() };
+        match self.hand_to_enough(asked, &outgoing, all).await {
             Ok(Outcome::Saved(by)) => {
                 receipts.extend(events.iter().map(|it| (it.id(), (by.clone(), now().time))));
                 return Ok(true);

@@ -33,7 +33,7 @@ use super::Beginning;
 use super::discretion::Discretion;
 use super::ending::Ending;
 use super::extent::{Cursor, Extent};
-use super::outgoing::Outgoing;
+use super::outgoing::{self, Outgoing};
 use super::own_tips::OwnTips;
 
 const ROOMS: &str = "member rooms";
@@ -127,6 +127,9 @@ pub(super) struct Progress {
     /// By their users, the bans that have been shown and that the heads do not lead to.
     #[serde(default)]
     pub unmerged_bans: BTreeMap<String, EventId>,
+    /// The event in the outbox from which on no witness has said that it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_unsaved: Option<EventId>,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -196,6 +199,7 @@ impl Progress {
             last_loss: None,
             is_restored: false,
             unmerged_bans: BTreeMap::new(),
+            first_unsaved: None,
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
@@ -244,6 +248,7 @@ impl Progress {
                 other.certificate.is_some(),
             )
             || self.own != other.own
+            || self.first_unsaved != other.first_unsaved
             || (self.last_loss, self.is_restored) != (other.last_loss, other.is_restored)
             || self.outdates_state_files != other.outdates_state_files
     }
@@ -401,9 +406,10 @@ pub(super) fn load_all(database: &mut Database) -> io::Result<Vec<(Pdu, Progress
     let mut all = Vec::new();
     database.each(PROGRESS, |tag, json| {
         if let (Some((create, outbox)), Ok(progress)) =
-            (rooms.remove(tag), serde_json::from_slice(json))
+            (rooms.remove(tag), serde_json::from_slice::<Progress>(json))
         {
-            all.push((create, progress, Outgoing::restored(outbox)));
+            let outbox = outgoing::reopen(outbox, progress.first_unsaved);
+            all.push((create, progress, outbox));
         }
     })?;
     Ok(all)

@@ -24,7 +24,7 @@ const POWER_LEVELS: &str = "m.room.power_levels";
 const MOST_CITED: usize = 16;
 /// So many of their other `auth_events` are remembered.
 const MOST_OTHERS: usize = 1024;
-const QUESTIONS_AT_ONCE: usize = 4;
+pub(super) const QUESTIONS_AT_ONCE: usize = 4;
 
 /// The `auth_events` of redactions that were fetched last, newest first. Each fetch holds up the feed.
 #[derive(Default)]

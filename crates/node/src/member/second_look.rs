@@ -84,10 +84,22 @@ impl Member {
             let events = asked.iter().map(|it| &it.1).collect();
             self.limit_to_cited_levels((&at, state), events, &mut reaches).await?;
         }
-        let seen = view.second_looks;
+        let (seen, ban_heads) = (view.second_looks, progress.ban_heads.clone());
         self.write(move |member, database, view| {
+            let mut is_outdated = false;
             for (reason, judged) in asked {
-                apply(member, database, view, (reason, &judged), &reaches)?;
+                // A restriction that has come during the question has not hidden what was hidden then.
+                let is_overtaken = judged.is_shown
+                    && reason != Reason::MayEvadeKick
+                    && (view.progress.ban_heads != ban_heads
+                        || view.progress.unmerged_bans.contains_key(judged.pdu.sender()));
+                is_outdated |= is_overtaken;
+                if !is_overtaken {
+                    apply(member, database, view, (reason, &judged), &reaches)?;
+                }
+            }
+            if is_outdated {
+                return Ok(());
             }
             for restriction in restrictions {
                 database.delete(SECOND_LOOKS, &member.tables.key(restriction.id().as_bytes()))?;
@@ -135,13 +147,9 @@ impl Member {
     }
 
     async fn is_in_force(&self, progress: &Progress, restriction: &Pdu) -> bool {
-        let (Some(user), Ok(state_hash)) = (kicked_user(restriction), progress.parsed_state_hash())
-        else {
-            return Some(restriction.id()) == progress.power_levels;
-        };
-        let key = (restriction.event_type().into(), user.into());
-        let entries = self.proven_entries(&progress.at(), state_hash, &[key]).await;
-        entries.is_ok_and(|all| all.iter().any(|it| it.id() == restriction.id()))
+        let Ok(state_hash) = progress.parsed_state_hash() else { return false };
+        let state = (&progress.at(), state_hash);
+        self.has_entry(state, progress.power_levels, restriction).await.unwrap_or(false)
     }
 }
 

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
 use super::ancestry::MAX_ANSWER_BYTES;
-use super::outgoing::Outgoing;
+use super::outgoing::{Commitment, Outgoing};
 use super::quorum::Requests;
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS};
@@ -108,7 +108,7 @@ impl Member {
         &self,
         first: &ServerName,
         events: &[Outgoing],
-        committed: usize,
+        commitment: Commitment,
     ) -> Result<ServerName, MemberError> {
         let mut others = self.before_witnesses(self.contacts.lock().in_order(&[]));
         others.retain(|it| self.policy.families.are_independent(first, it));
@@ -118,7 +118,7 @@ impl Member {
             let asking = self.post(&server, "ancestry", question).send();
             let handing = async {
                 sleep(TIMERS.join.join_doubt / 2).await;
-                match self.hand_to(server, events, committed).await? {
+                match self.hand_to(server, events, commitment).await? {
                     None => Ok(()),
                     Some(_) => Err(Miss::from("it refuses what a notary has taken")),
                 }

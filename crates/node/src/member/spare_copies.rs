@@ -8,19 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use futures::future::join_all;
-use roomstate_event::{EventId, Pdu, ServerName, server_of};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Backoff;
 use roomstate_protocol::join::ChosenBy;
-use roomstate_room::SERVER_ACL;
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::entries::{entry_of, position_of};
-use super::left_branch::MOST_STARTS;
+use super::left_branch::{MOST_STARTS, may_remove};
 use super::progress::SPARE_COPIES;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies};
-use crate::rooms::{acl_allows, membership_of};
 
 /// Each ban adds at most one page of its newest ancestors.
 const MOST_KEPT: usize = 500;
@@ -121,13 +119,6 @@ impl Member {
         let page = self.ask_residents(&[], |holder| self.signed_page(holder, events)).await?.1;
         self.write(move |member, database, _| keep(member, database, page)).await
     }
-}
-
-/// Whether an event may end a server's right to read what follows it.
-fn may_remove(event: &Pdu, server: &str) -> bool {
-    let is_its_user = event.state_key().is_some_and(|user| server_of(user) == Some(server));
-    is_its_user && matches!(membership_of(event).as_deref(), Some("ban" | "leave"))
-        || event.event_type() == SERVER_ACL && !acl_allows(event.content(), server)
 }
 
 /// Keeps copies of those events that are newest in the timeline.

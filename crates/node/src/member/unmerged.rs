@@ -116,6 +116,7 @@ impl Member {
                 {
                     let user = removal.state_key().unwrap_or_default().into();
                     view.progress.unmerged_bans.insert(user, removal.id());
+                    view.unmerged_ban_at = now().time;
                 }
             }
             evasions::hide_newest(member, database, view, removals)?;

@@ -272,6 +272,10 @@ pub struct Delivery {
     /// or built on them. While it is in the room, those are stored even if they soft-fail.
     #[serde(default)]
     pub committed: usize,
+    /// How many of those it may have acknowledged, by default all. The others can still be put off
+    /// or refused at a gap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acknowledged: Option<usize>,
 }
 
 /// What a resident has done with a [`Delivery`].

@@ -1,0 +1,130 @@
+//! Finding the stored messages that evade a restriction before that is shown, where the timeline alone cannot tell.
+//!
+//! With a gap between the two, a member has the same events whether or not the restriction descends from the message.
+//! So the restriction waits for the witnesses, and no reader does.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roomstate_certificate::frame::{self, Frame};
+use roomstate_certificate::{At, Hash};
+use roomstate_event::{EventId, Pdu};
+use roomstate_store::Database;
+
+use super::evasions::{self, Evasions, SEARCHED_AT_ONCE, Search};
+use super::reach::QUESTIONS_AT_ONCE;
+use super::undone_kicks::kicked_user;
+use super::{Inner, Member, MemberError, View};
+
+/// How a frame lies to the timeline.
+#[derive(Clone, Copy)]
+pub(super) enum Place<'a> {
+    /// It is an update. The timeline is searched for these `passing` restrictions when it is appended.
+    Update { has_holes: bool, passing: &'a [Pdu] },
+    /// It is a page of a gap that opened at this position.
+    Gap { opened_at: u64 },
+}
+
+/// The stored messages to hide together with a frame's restrictions.
+#[derive(Default)]
+pub(super) struct FirstLook {
+    evaders: BTreeSet<EventId>,
+    restrictions: Vec<Pdu>,
+    /// Where the timeline ended.
+    end: u64,
+}
+
+impl Member {
+    /// Looks for what evades those restrictions of a frame that are in the state after the heads `at`.
+    pub(super) async fn first_look(
+        &self,
+        (at, state_hash): (&At, Hash),
+        frame: &Frame,
+        place: Place<'_>,
+    ) -> Result<FirstLook, MemberError> {
+        let restrictions = restrictions_in(frame);
+        if restrictions.is_empty() {
+            return Ok(FirstLook::default());
+        }
+        let events = Vec::from_iter(frame.events.iter().map(|it| it.pdu.clone()));
+        let (has_holes, passing, opened_at) = match place {
+            Place::Update { has_holes, passing } => (has_holes, passing, 0),
+            Place::Gap { opened_at } => (true, &[][..], opened_at),
+        };
+        let search = move |member: &Inner, database: &mut Database, view: &View| {
+            let restrictions = evasions::not_yet_merged(member, database, restrictions)?;
+            let (first, end) = (view.progress.timeline.first, view.progress.timeline.next);
+            let newest = end.saturating_sub(SEARCHED_AT_ONCE).max(first);
+            // The frame that has opened a gap lies between that and the messages before it.
+            let before_gap = opened_at.saturating_sub(SEARCHED_AT_ONCE + frame::MAX_EVENTS as u64);
+            let search = Search::new(restrictions.clone(), &view.progress)
+                .with_frame(&events, has_holes)
+                .read(member, database, before_gap.max(first)..opened_at.min(newest))?
+                .read(member, database, newest..end)?;
+            Ok((search.finish_part(newest > first), restrictions, end))
+        };
+        let (found, restrictions, end) = self.read(search).await?;
+
+        let mut open = Vec::from_iter(found.into_iter().zip(restrictions.clone()));
+        open.retain(|(it, restriction)| {
+            let is_passing = passing.iter().any(|it| it.id() == restriction.id());
+            it.messages.len() > if is_passing { it.sure.len() } else { 0 }
+        });
+        let ask = |(Evasions { messages, sure }, restriction): (Evasions, Pdu)| async move {
+            if !self.has_entry((at, state_hash), frame.power_levels, &restriction).await? {
+                return Ok(BTreeSet::new());
+            }
+            let unsure = Vec::from_iter(&messages - &sure);
+            let earlier = self.older_than_gap(&unsure, &[restriction.id()]).await?;
+            Ok::<_, MemberError>(&messages - &earlier)
+        };
+        let evaders = stream::iter(open).map(ask).buffered(QUESTIONS_AT_ONCE).try_concat().await?;
+        Ok(FirstLook { evaders, restrictions, end })
+    }
+
+    /// Whether a state, which has these power `levels`, has a restriction.
+    pub(super) async fn has_entry(
+        &self,
+        (at, state_hash): (&At, Hash),
+        levels: Option<EventId>,
+        restriction: &Pdu,
+    ) -> Result<bool, MemberError> {
+        let Some(user) = kicked_user(restriction) else {
+            return Ok(Some(restriction.id()) == levels);
+        };
+        let key = (restriction.event_type().into(), user.into());
+        let entries = self.proven_entries(at, state_hash, &[key]).await?;
+        Ok(entries.iter().any(|it| it.id() == restriction.id()))
+    }
+}
+
+impl FirstLook {
+    /// Hides the evaders, once the frame has been appended at the position `start`. What has come between the
+    /// look and that is hidden until the witnesses have judged it, if the restrictions forbid it.
+    pub fn hide(
+        self,
+        member: &Inner,
+        database: &mut Database,
+        view: &mut View,
+        start: u64,
+    ) -> io::Result<()> {
+        let Self { mut evaders, restrictions, end } = self;
+        if !restrictions.is_empty() {
+            let unseen: Range<u64> = end.max(view.progress.timeline.first)..start;
+            let search =
+                Search::new(restrictions, &view.progress).read(member, database, unseen)?;
+            evaders.extend(search.finish().into_iter().flat_map(|it| it.messages));
+        }
+        evasions::hide(member, database, view, evaders)
+    }
+}
+
+/// The bans and kicks that a frame shows, and its state's power levels if it has those.
+fn restrictions_in(frame: &Frame) -> Vec<Pdu> {
+    let restrictions = frame.events.iter().filter(|it| {
+        it.is_shown && kicked_user(&it.pdu).is_some() || Some(it.pdu.id()) == frame.power_levels
+    });
+    restrictions.map(|it| it.pdu.clone()).collect()
+}
