@@ -8,6 +8,6 @@
 
 **Fix.** A join or a creation reserves its place first, and a join that has passed counts until its room is held. One user may have 320 under way.
 
-**Test.** The scenario `joins-at-once-leave-the-operator-s-places`.
+**Test.** The scenarios `joins-at-once-leave-the-operator-s-places` and `join-past-the-user-s-limit-is-refused-by-name`.
 
 **Cost.** None known.
