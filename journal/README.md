@@ -948,3 +948,11 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A member that became a resident answered from before its own acknowledged write](bugs/a-new-resident-lacked-its-own-acknowledged-event.md).
 - [We acknowledged our own user's event that no Synapse can store, and the next ones went with it](bugs/we-made-events-that-synapse-cannot-store.md).
 - [After many knocks, witnesses disagreed about a kicked user's messages, and a member's gap stayed open](bugs/witnesses-disagreed-about-a-long-line-of-knocks.md).
+- [A deletion dropped a confirmed decline, and the notice of a kick](bugs/a-deletion-dropped-owed-declines-and-notices.md).
+- [The notice of a kick went with a replica's disk](bugs/the-notice-of-a-kick-went-with-a-disk.md).
+- [A renewal of bans was called finished while it was on one disk](bugs/a-renewal-was-finished-on-one-disk.md).
+- [A moved folder that was started too early retired its true key](bugs/a-moved-folder-made-a-new-key.md).
+- [Old notes brought a retired signing key back](bugs/old-notes-brought-a-retired-key-back.md).
+- [A snapshot from amid a change of key destroyed a later key](bugs/a-snapshot-from-amid-a-change-of-key-destroyed-the-next.md).
+- [The folder of a rehearsal passed for current](bugs/a-rehearsal-s-folder-passed-for-current.md).
+- [An owed decline left a join that a restore had forgotten](bugs/an-owed-decline-left-a-forgotten-join.md).

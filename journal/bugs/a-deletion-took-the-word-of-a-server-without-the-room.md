@@ -25,4 +25,5 @@ one that has closed its room now refuses the other's question (`deletions-at-onc
 The same model then showed two more cases that had been left out: a ban by a resident that has deleted the room (`deletions-destroy-no-undelivered-ban-of-a-third-server`),
 and a lost replica's events in a room whose only other server is a Synapse (`deletions-destroy-nothing-that-a-lost-replica-owes-to-a-synapse`).
 
-**Not tried.** By reading, a replica without a user does not guard the events of one that has been taken off its list.
+**A former replica.** A replica without a user did not guard the events of one that had been taken off its list, as a model that tested the operator's tools showed too. It now does for every server whose rows it keeps,
+unless that has synced the room since. The scenario is `deletions-destroy-no-undelivered-event-of-a-former-replica`, and `room-of-a-former-replica-alone-can-be-deleted` guards the fix.

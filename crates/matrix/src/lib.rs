@@ -194,6 +194,19 @@ impl Matrix {
         handshake::declines::restore(self, row);
     }
 
+    /// Takes up a notice of a kick or a ban that a replica has handed back.
+    pub fn restore_notice(&self, row: &roomstate_node::copied::Row) {
+        invites::notices::restore(self, row);
+    }
+
+    /// A room's kicks and bans of which an invited or knocking server has yet to be told.
+    pub async fn owed_notices(
+        &self,
+        room_id: &RoomId,
+    ) -> Result<Vec<roomstate_event::EventId>, JobError> {
+        invites::notices::owed_in(self, room_id).await
+    }
+
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         self.invites.inviters(room_id, user)

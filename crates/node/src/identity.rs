@@ -129,29 +129,54 @@ fn cannot_use(path: &Path) -> String {
     format!("cannot use the signing key {}", path.display())
 }
 
+/// The IDs of the server's own keys that its data folder knows.
+pub(crate) struct EarlierKeys {
+    /// All of them. They matter only if the key's file is missing.
+    pub pinned: Vec<String>,
+    pub retired: Vec<String>,
+}
+
 /// The key that a server starts with.
 ///
 /// A key file has no checksum, so it is compared with the key of the last run. The data folder's
 /// own key is replaced if it is missing or damaged, which is a known loss. A file that the operator
 /// keeps elsewhere is never touched: if it is damaged or out of reach, the server does not start.
 pub(crate) fn open_server_key(
-    server: &ServerName,
-    path: &Path,
+    (server, path): (&ServerName, &Path),
     folder: &Folder,
     records: &Records,
     losses: &Losses,
+    earlier: EarlierKeys,
 ) -> Result<SigningKey> {
     let (last, is_outside) = (last_key(records)?, path != folder.signing_key());
     let was_outside = records.transact(|records| records.get(TABLE, OUTSIDE))?.is_some();
-    recall_secrets((server, path), folder, last.as_ref())?;
+    let is_retired = |file: &Path| {
+        load_key(server, file).is_ok_and(|key| earlier.retired.iter().any(|it| it == key.key_id()))
+    };
+    // As on a machine that the server had left before a change of key.
+    let are_notes_old =
+        secrets_and_copies(path, folder).first().is_some_and(|it| is_retired(&it.1));
+    if !are_notes_old {
+        recall_secrets((server, path), folder, last.as_ref())?;
+    }
+    let is_there = |file: &Path| file.try_exists().unwrap_or(true);
+    // Whoever removes the key to get a new one leaves the file of its succession beside it.
+    let is_in_reach = is_there(path) || is_there(&path.with_added_extension("succession"));
+    let has_moved = last.is_none() && !earlier.pinned.is_empty();
+    ensure!(
+        is_in_reach || !are_notes_old && !has_moved,
+        "this server's signing key is not here, and a new one would retire it: \
+         put it at {0}, or set `signing_key`. If it is gone for good, make a new one with: roomstate key {0} --name {server}",
+        path.display(),
+    );
     let was_inside = records.transact(|records| records.get(TABLE, INSIDE))?.is_some();
     let seems_outside = last.is_some()
         && !was_inside
         && !path.with_added_extension("succession").exists()
         && losses.outstanding().is_empty();
-    // A new key would retire the true one for good.
+    // A new key, or one that was left in the folder, would retire the true one for good.
     ensure!(
-        is_outside || !was_outside && !seems_outside || path.exists(),
+        is_outside || !was_outside && !seems_outside || path.exists() && !is_retired(path),
         "this folder has run with a signing key outside it: set `signing_key`. If that key is gone \
          for good, make a new one with: roomstate key {} --name {server}",
         path.display(),
@@ -166,9 +191,6 @@ pub(crate) fn open_server_key(
             remove_if_there(path)?;
         }
     }
-    // Whoever removes the key to get a new one leaves the file of its succession beside it.
-    let is_there = |file: &Path| file.try_exists().unwrap_or(true);
-    let is_in_reach = is_there(path) || is_there(&path.with_added_extension("succession"));
     ensure!(
         is_in_reach || last.is_none() || path == folder.signing_key(),
         "the signing key {0} is missing. Is its volume mounted? If it is gone for good, make a new \
@@ -209,11 +231,14 @@ fn recall_secrets(
     let [(key, key_copy), (succession, _)] = &secrets[..] else { return Ok(()) };
     let is_there = |file: &Path| file.try_exists().unwrap_or(true);
     let key_in = |file: &Path| load_key(server, file).ok().map(|it| PublicHalf::of(&it));
-    // A folder from before a change of key has the key that appointed the noted one.
-    let is_outdated = last.is_some_and(|last| {
-        key_in(key).as_ref() == Some(last)
-            && key_in(key_copy).is_some_and(|it| it.key_id != last.key_id && it.key != last.key)
-            && fs::read_to_string(key_copy).is_ok_and(|it| it.contains(&last.key_id))
+    // A folder from before a change of key has, or has last run with, a key that leads to the noted one.
+    let is_outdated = last.zip(key_in(key_copy)).is_some_and(|(last, noted)| {
+        let leads_to_noted = |own: &PublicHalf| {
+            noted.key_id != own.key_id
+                && noted.key != own.key
+                && fs::read_to_string(key_copy).is_ok_and(|it| it.contains(&own.key_id))
+        };
+        noted != *last && leads_to_noted(key_in(key).as_ref().unwrap_or(last))
     });
     let are_lost = is_outdated || !is_there(key) && !is_there(succession);
     for (file, copy) in &secrets {

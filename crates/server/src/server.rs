@@ -164,6 +164,7 @@ impl Server {
                 members.clone(),
                 author.clone(),
                 replicas.clone(),
+                joins.clone(),
                 records,
                 stop,
             ),

@@ -252,6 +252,7 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         copied::RENEWALS => server.renewals.restore(&row),
         copied::INVITES => server.matrix.restore_invite(&row),
         copied::OWED_DECLINES => server.matrix.restore_decline(&row),
+        copied::REMOVAL_NOTICES => server.matrix.restore_notice(&row),
         _ => {}
     }
     Ok(())

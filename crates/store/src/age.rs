@@ -21,7 +21,7 @@ struct Signs {
     /// No server has ever listened on this folder.
     is_new: bool,
     has_rooms: bool,
-    /// The notes of this path have seen a later folder.
+    /// The notes of this path, or of a copy that has run beside it, have seen a later folder.
     is_older_than_noted: bool,
     is_key_used: bool,
     /// The name has other folders, and a server is running on each, as behind a load balancer.
@@ -61,12 +61,13 @@ pub(crate) fn check(
     folder: &Folder,
     records: &mut Database,
     count: &CommitCount,
-    is_key_used: bool,
+    (is_key_used, has_other_gone_on): (bool, bool),
 ) -> io::Result<()> {
     let signs = Signs {
         is_new: !format::names_a_server(records)? || format::is_untried(records)?,
         has_rooms: !folder.room_files("db")?.is_empty(),
-        is_older_than_noted: count.is_older_than_noted(format::take_age(records)?),
+        is_older_than_noted: count.is_older_than_noted(format::take_age(records)?)
+            || has_other_gone_on,
         is_key_used,
         has_running_twin: false,
     };

@@ -44,6 +44,8 @@ pub const OWN_KEYS: &str = "own keys";
 pub const OWN_USERS: &str = "own users";
 /// The events with a transaction ID that this server has yet to acknowledge, by transaction.
 pub const PLANS: &str = "plans";
+/// The kicks and bans of which an invited or knocking server has yet to be told, by event ID.
+pub const REMOVAL_NOTICES: &str = "removal notices";
 /// The unfinished renewals of moderators' bans, each under a random key.
 pub const RENEWALS: &str = "renewals";
 /// The hashes of the registration tokens that were in force when a loss was accepted.
@@ -51,7 +53,7 @@ pub const RETIRED_TOKENS: &str = "retired tokens";
 /// Each time that a room came to be wanted: its ID and a random mark, as a key without a value.
 pub const ROOM_MARKS: &str = "room marks";
 /// All those tables.
-pub const TABLES: [&str; 19] = [
+pub const TABLES: [&str; 20] = [
     ACCOUNTS,
     ALIASES,
     APPOINTMENTS,
@@ -68,6 +70,7 @@ pub const TABLES: [&str; 19] = [
     OWN_KEYS,
     OWN_USERS,
     PLANS,
+    REMOVAL_NOTICES,
     RENEWALS,
     RETIRED_TOKENS,
     ROOM_MARKS,
@@ -175,6 +178,11 @@ pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
 /// The highest version that one of our own rows has had.
 pub fn last_version(records: &mut Database) -> io::Result<u64> {
     counter(records, LAST_VERSION)
+}
+
+/// The servers whose rows are kept here. One that is taken off the list of replicas stays among them.
+pub fn owners(records: &mut Database) -> io::Result<BTreeSet<String>> {
+    Ok(stamped_rows(records, REPLICAS_TABLE)?.into_iter().filter_map(|it| it.owner).collect())
 }
 
 /// How many rows have been deleted here, ours and those of the replicas.

@@ -1,6 +1,7 @@
 //! A data folder that is copied, moved or restored to another path, where it gets other notes.
 //!
 //! Whichever of the two has served last is the current one, and a start on the other is a known loss.
+//! If both have served the same rooms at once, as in a rehearsal, the copy is old once the original has gone on.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -30,8 +31,16 @@ pub(crate) fn take_in_their_notes(folder: &Folder, records: &mut Database) -> io
 /// listening and have begun to serve, or a start by mistake would outdate the right folder.
 pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Result<()> {
     let Some(own) = folder.notes() else { return Ok(()) };
-    let is_stopped = |notes: &&PathBuf| owner_of(notes).is_none_or(|it| !lock::is_locked(&it.1));
-    for notes in notes_of_copies(own, records)?.iter().filter(is_stopped) {
+    let mut copies = notes_of_copies(own, records)?;
+    let beside = format::running_copy(records)?.map(|it| it.0);
+    let is_unlisted = |it: &PathBuf| {
+        it != own && !copies.contains(it) && commits_in_our_rooms(folder, it).is_some()
+    };
+    let beside = beside.filter(is_unlisted);
+    copies.extend(beside);
+    let is_stopped = |notes: &PathBuf| owner_of(notes).is_none_or(|it| !lock::is_locked(&it.1));
+    let (stopped, running): (Vec<_>, Vec<_>) = copies.into_iter().partition(is_stopped);
+    for notes in &stopped {
         let mut outdated = None;
         if let Some(age) = unless_failing(notes, age::later_than(notes)) {
             // After a crash in between, this folder takes those notes in again.
@@ -45,6 +54,10 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
             signposts::name_successor(notes, own);
         }
     }
+    let with_commits = |notes: PathBuf| commits_in_our_rooms(folder, &notes).map(|it| (notes, it));
+    // Notes that this very folder has had in another place look as if a copy ran on them.
+    let mut others = running.into_iter().filter(|notes| owner_of(notes) != owner_of(own));
+    format::set_running_copy(records, others.find_map(with_commits))?;
     unless_gone(remove_if_there(&own.join(SUCCESSOR_NOTE)))?;
     signposts::forget_successor_of(own);
     // Their disk may not be mounted, and an earlier version has stored only their name.
@@ -54,6 +67,27 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
         signposts::name_successor(&last, own);
     }
     format::set_last_notes(records, own)
+}
+
+/// Whether a copy that has served beside this folder has gone on since. Their ages tell nothing, as each has counted by itself.
+pub(crate) fn has_other_gone_on(folder: &Folder, records: &mut Database) -> io::Result<bool> {
+    let Some((notes, then)) = format::running_copy(records)? else { return Ok(false) };
+    Ok(commits_in_our_rooms(folder, &notes).is_some_and(|now| now != then))
+}
+
+/// The commits that some notes have seen, of their server and of the rooms that this folder holds too. Twins have no such room.
+fn commits_in_our_rooms(folder: &Folder, notes: &Path) -> Option<u64> {
+    let add_up = || {
+        let rooms = folder.room_files("db")?.into_iter();
+        let mut files = Vec::from_iter(rooms.filter_map(|it| Some(notes.join(it.file_name()?))));
+        files.retain(|it| CommitCount::path(it).exists());
+        if files.is_empty() {
+            return Ok(None);
+        }
+        files.push(notes.join("server.db"));
+        files.iter().map(|it| CommitCount::recorded_of(it)).sum::<io::Result<u64>>().map(Some)
+    };
+    unless_failing(notes, add_up()).flatten()
 }
 
 /// The notes with which the folder has last served, and those of all that have taken their place or ours.

@@ -29,6 +29,7 @@ const SERVER_NAME: &[u8] = b"server name";
 const AGE_BEFORE_IMPORTS: &[u8] = b"age before imports";
 const UNTRIED: &[u8] = b"untried twin";
 const NAME_OF_NOTES: &[u8] = b"name of notes";
+const RUNNING_COPY: &[u8] = b"running copy";
 
 /// What `server.db` says of its format.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,6 +112,29 @@ pub(crate) fn set_last_notes(records: &mut Database, notes: &Path) -> io::Result
     match last_notes(records)? {
         Some(last) if last == notes => Ok(()),
         _ => records.put(TABLE, NAME_OF_NOTES, notes.to_string_lossy().as_bytes()),
+    }
+}
+
+/// The notes of another copy of the folder that has served beside it, and how far that had got then.
+pub(crate) fn running_copy(records: &mut Database) -> io::Result<Option<(PathBuf, u64)>> {
+    let row = records.get(TABLE, RUNNING_COPY)?.unwrap_or_default();
+    Ok(row.split_first_chunk().map(|(commits, notes)| {
+        (PathBuf::from(&*String::from_utf8_lossy(notes)), u64::from_le_bytes(*commits))
+    }))
+}
+
+/// The caller commits.
+pub(crate) fn set_running_copy(
+    records: &mut Database,
+    copy: Option<(PathBuf, u64)>,
+) -> io::Result<()> {
+    match copy {
+        _ if copy == running_copy(records)? => Ok(()),
+        Some((notes, commits)) => {
+            let row = [&commits.to_le_bytes(), notes.to_string_lossy().as_bytes()].concat();
+            records.put(TABLE, RUNNING_COPY, &row)
+        }
+        None => records.delete(TABLE, RUNNING_COPY),
     }
 }
 

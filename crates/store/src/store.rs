@@ -78,7 +78,16 @@ impl Store {
             )?;
         }
         match server_name {
-            Some(_) => crate::age::check(&folder, &mut database, &count, has_run_before)?,
+            Some(_) => {
+                let has_other_gone_on =
+                    crate::copies_of_folder::has_other_gone_on(&folder, &mut database)?;
+                crate::age::check(
+                    &folder,
+                    &mut database,
+                    &count,
+                    (has_run_before, has_other_gone_on),
+                )?
+            }
             None => format::keep_age(&mut database)?,
         }
         format::stamp(&mut database, server_name)?;

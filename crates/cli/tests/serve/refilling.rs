@@ -465,6 +465,7 @@ fn make_row(node: &Node, table: &str, host: &Node) -> bool {
         | copied::DELETED_ROOMS
         | copied::OWED_DECLINES
         | copied::OWED_INVITES
+        | copied::REMOVAL_NOTICES
         | copied::RENEWALS
         | copied::PLANS => return false,
         unknown => panic!("say here how a row of the copied table {unknown:?} is made"),

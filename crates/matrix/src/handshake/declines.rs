@@ -1,7 +1,8 @@
 //! Declines that no server could take. The invite is closed here at once, so that its server cannot keep the
 //! user invited, and the leave is stored, here and on the replicas, until a server has taken it or all have refused.
 //!
-//! Such a leave comes late. It may replace only the memberships that its user has turned down.
+//! Such a leave comes late. It may replace only the memberships that its user has turned down, and a join from
+//! before it, which a lost disk has made this server forget.
 
 use std::collections::HashMap;
 
@@ -10,14 +11,17 @@ use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::copied::{self, OWED_DECLINES as TABLE};
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_protocol::Timers;
+use ruma::api::federation::event::get_event;
 use serde::{Deserialize, Serialize};
 
 use super::{Handshake, Residents, approved, is_in};
 use crate::invites::{Invite, MAX_CONTENT_BYTES, age_of, close_deliveries, close_invites, notices};
+use crate::wire::{self, Transaction};
 use crate::{Change, MEMBER, Matrix, membership_of};
 
 /// Beyond this many, the inviter that is owed most loses its oldest.
 const MAX_DECLINES: usize = 1024;
+const MAX_ANSWER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Decline {
@@ -28,6 +32,9 @@ struct Decline {
     /// The open invites that its user has seen.
     #[serde(default)]
     deliveries: Vec<(EventId, i64)>,
+    /// Whether this server had no join of that user, so that one from before it is a forgotten one.
+    #[serde(default)]
+    knew_no_join: bool,
     /// The inviter comes first.
     takers: Vec<ServerName>,
     content: String,
@@ -50,7 +57,10 @@ pub(crate) async fn close_and_owe(
     let invites = matrix.invites.of(room_id, user);
     let mut ends = Vec::from_iter(invites.iter().map(|it| it.event_id));
     let held = own_entry(matrix, room_id, user).await.ok().flatten();
-    ends.extend(held.filter(|it| membership_of(it).as_deref() == Some("invite")).map(|it| it.id()));
+    let membership = held.as_ref().and_then(membership_of);
+    ends.extend(
+        held.as_ref().filter(|_| membership.as_deref() == Some("invite")).map(|it| it.id()),
+    );
     ends.extend(matrix.joins.awaiting_history(room_id, user).await?.map(|it| it.0));
     if ends.is_empty() || are_final(failures) && !invites.iter().any(Invite::is_young) {
         return close_invites(matrix, room_id, user).await;
@@ -61,6 +71,7 @@ pub(crate) async fn close_and_owe(
         user_id: user.into(),
         ends,
         deliveries: invites.iter().map(Invite::delivery).collect(),
+        knew_no_join: membership.as_deref() != Some("join"),
         takers: failures.iter().map(|it| it.0.clone()).collect(),
         content: if content.len() <= MAX_CONTENT_BYTES { content } else { "{}" }.into(),
         owed_since_ts: now_ms(),
@@ -126,8 +137,8 @@ impl Decline {
         while let Some(resident) = residents.next_untried() {
             let handshake =
                 Handshake { matrix, resident: &resident, room_id, user, change: Change::Leave };
-            let sent = match handshake.propose(&self.content).await.map(|it| it.event) {
-                Ok(leave) if self.ends.iter().any(|it| leave.auth_events().contains(it)) => {
+            let sent = match self.propose(&handshake).await {
+                Ok(leave) => {
                     let leave = approved(matrix, leave).await?;
                     // The resident may have held its template back until the user had joined.
                     if let Some(progress) = self.obstacle(matrix).await? {
@@ -135,7 +146,6 @@ impl Decline {
                     }
                     handshake.send(leave).await
                 }
-                Ok(_) => Err(ClientError::Refused(MatrixError::forbidden("the invite has ended"))),
                 Err(error) => Err(error),
             };
             match sent {
@@ -149,6 +159,31 @@ impl Decline {
         Ok(if is_refused { Progress::Over } else { Progress::Owed })
     }
 
+    /// The leave on a resident's template, if it may replace the membership that this cites.
+    async fn propose(&self, handshake: &Handshake<'_>) -> Result<Pdu, ClientError> {
+        let leave = handshake.propose(&self.content).await?.event;
+        if self.ends.iter().any(|it| leave.auth_events().contains(it)) {
+            return Ok(leave);
+        }
+        for &id in leave.auth_events() {
+            match fetch(handshake, &leave, id).await {
+                Ok(Some(cited)) if self.follows_join(&cited) => return Ok(leave),
+                Err(error) if !is_final(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Err(ClientError::Refused(MatrixError::forbidden("the invite has ended")))
+    }
+
+    /// Whether an event is a join that the user had made before this decline. Both have their times from this
+    /// server's clock, which tells nothing once it has been put back.
+    fn follows_join(&self, event: &Pdu) -> bool {
+        self.knew_no_join
+            && (event.event_type(), event.state_key()) == (MEMBER, Some(&self.user_id))
+            && membership_of(event).as_deref() == Some("join")
+            && (event.origin_server_ts()..=now_ms()).contains(&self.owed_since_ts)
+    }
+
     /// What this server itself knows against signing the leave now. A template can lie.
     async fn obstacle(&self, matrix: &Matrix) -> Result<Option<Progress>, MatrixError> {
         let Self { room_id, user_id: user, ends, .. } = self;
@@ -156,9 +191,7 @@ impl Decline {
         if context.losses.may_lack_anything() || !matrix.replicas.has_room_list() {
             return Ok(Some(Progress::Owed));
         }
-        if matrix.rooms.require_not_deleted(room_id).is_err()
-            || context.records.run(move |it| it.get(TABLE, &key)).await?.is_none()
-        {
+        if context.records.run(move |it| it.get(TABLE, &key)).await?.is_none() {
             return Ok(Some(Progress::Over));
         }
         self.close(matrix).await?;
@@ -177,6 +210,7 @@ impl Decline {
             return Ok(None);
         }
         Ok(match own_entry(matrix, room_id, user).await? {
+            Some(entry) if self.follows_join(&entry) && !ends.contains(&entry.id()) => None,
             Some(entry) if membership_of(&entry).as_deref() == Some("join") => Some(Progress::Over),
             Some(entry) if ends.contains(&entry.id()) => None,
             _ => Some(Progress::Owed),
@@ -188,10 +222,26 @@ impl Decline {
     }
 }
 
+/// One of the events that a leave cites, from the resident that has proposed it.
+async fn fetch(
+    Handshake { matrix, resident, .. }: &Handshake<'_>,
+    leave: &Pdu,
+    id: EventId,
+) -> Result<Option<Pdu>, ClientError> {
+    let request =
+        wire::prepare(&matrix.client, resident, get_event::v1::Request::new(wire::id(id)?))?;
+    let Transaction { pdus } =
+        request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await?;
+    let event = pdus.first().and_then(|it| Pdu::parse(it.get().as_bytes(), leave.version()).ok());
+    Ok(event.filter(|it| it.id() == id))
+}
+
 fn are_final(failures: &[(ServerName, ClientError)]) -> bool {
-    failures.iter().all(|(_, failure)| {
-        matches!(failure, ClientError::Refused(it) if matches!(it.status.as_u16(), 400 | 403) || it.errcode == "M_NOT_FOUND")
-    })
+    failures.iter().all(|(_, failure)| is_final(failure))
+}
+
+fn is_final(failure: &ClientError) -> bool {
+    matches!(failure, ClientError::Refused(it) if matches!(it.status.as_u16(), 400 | 403) || it.errcode == "M_NOT_FOUND")
 }
 
 /// The one that makes room for another, if that is needed.
@@ -238,6 +288,7 @@ mod tests {
             user_id: "@bo:b".into(),
             ends: Vec::new(),
             deliveries: Vec::new(),
+            knew_no_join: true,
             takers: vec![if ts < 3 { "honest" } else { "junk" }.into()],
             content: "{}".into(),
             owed_since_ts: ts,

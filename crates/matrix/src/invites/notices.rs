@@ -1,9 +1,10 @@
 //! Telling a server that a kick or a ban has ended its user's invite or knock. It need not be in the room,
-//! and then nothing else will tell it. A notice is stored until that server has answered.
+//! and then nothing else will tell it. A notice is stored, here and on the replicas, until that server has answered.
 
 use roomstate_event::json::Raw;
-use roomstate_event::{Pdu, RoomId, ServerName, server_of};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, now_ms};
+use roomstate_node::copied::{self, REMOVAL_NOTICES as TABLE};
 use roomstate_node::member::Member;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
@@ -13,8 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::{age_of, is_removal};
 use crate::outbox::send_transaction;
 use crate::{Matrix, membership_of};
-
-const TABLE: &str = "removal notices";
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Notice {
@@ -44,7 +43,10 @@ pub(super) async fn owe_as_resident(
         Ok(ends_invite(&removal, &cited.collect::<Result<Vec<_>, _>>()?))
     };
     match room.run_admitted(Priority::Live, look).await? {
-        true => owe(matrix, server, event).await,
+        true => {
+            owe(matrix, server, event).await?;
+            matrix.replicas.save_records(None).await.map(drop)
+        }
         false => Ok(()),
     }
 }
@@ -64,7 +66,12 @@ pub(crate) async fn owe_as_member(
             cited.push(member.event(*id).await?.pdu);
         }
     }
-    if ends_invite(event, &cited) { owe(matrix, server, event).await } else { Ok(()) }
+    if ends_invite(event, &cited) {
+        owe(matrix, server, event).await?;
+        // A member's acknowledgement rests on its witnesses. A replica that is down takes the row when it is back.
+        let _ = matrix.replicas.save_records(None).await;
+    }
+    Ok(())
 }
 
 /// Goes on with the notices that a restart has interrupted.
@@ -72,6 +79,19 @@ pub(crate) async fn resume(matrix: Matrix) {
     for notice in stored(&matrix).await.unwrap_or_default() {
         matrix.spawn(send(matrix.clone(), notice, None));
     }
+}
+
+/// Goes on with one that a replica has handed back.
+pub(crate) fn restore(matrix: &Matrix, row: &copied::Row) {
+    if let Ok(notice) = serde_json::from_slice(&row.value) {
+        matrix.spawn(send(matrix.clone(), notice, None));
+    }
+}
+
+/// The events of a room whose notices are owed.
+pub(crate) async fn owed_in(matrix: &Matrix, room_id: &RoomId) -> Result<Vec<EventId>, JobError> {
+    let notices = stored(matrix).await?.into_iter().filter(|it| it.room_id == *room_id);
+    Ok(notices.filter_map(|it| it.event_id.parse().ok()).collect())
 }
 
 pub(super) async fn forget_room(matrix: &Matrix, room_id: &RoomId) -> Result<(), JobError> {
@@ -105,7 +125,7 @@ async fn owe(matrix: &Matrix, server: ServerName, removal: &Pdu) -> Result<(), J
         let key = row.event_id.as_bytes();
         match records.get(TABLE, key)? {
             Some(_) => Ok(false),
-            None => records.put(TABLE, key, &serde_json::to_vec(&row)?).map(|()| true),
+            None => copied::put(records, TABLE, key, &serde_json::to_vec(&row)?).map(|()| true),
         }
     });
     if is_new.await? {
@@ -153,5 +173,10 @@ pub(crate) async fn rows<T: DeserializeOwned + Send + 'static>(
 }
 
 async fn delete(matrix: &Matrix, notice: Notice) -> Result<(), JobError> {
-    matrix.rooms.context().records.run(move |it| it.delete(TABLE, notice.event_id.as_bytes())).await
+    matrix
+        .rooms
+        .context()
+        .records
+        .run(move |it| copied::delete(it, TABLE, notice.event_id.as_bytes()))
+        .await
 }

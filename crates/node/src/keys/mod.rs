@@ -30,7 +30,7 @@ pub use self::room::{RoomKeys, save_documents};
 pub(crate) use self::seek::{DocumentPage, DocumentQuery, MAX_APPOINTMENTS};
 pub use self::status::{KeyStatus, WantedKey};
 pub use self::stored::ImportedKeys;
-pub(crate) use self::stored::pin_imported;
+pub(crate) use self::stored::{pin_imported, pinned_ids, retired_ids};
 pub use self::succession::create_successor;
 use crate::{Records, Settings};
 

@@ -132,6 +132,20 @@ fn read_pinned(records: &mut Database) -> io::Result<(Vec<Vec<u8>>, Vec<u8>)> {
     Ok((rows, stored))
 }
 
+/// The IDs of a server's keys that have ever been pinned here, by an import too.
+pub(crate) fn pinned_ids(records: &mut Database, server: &str) -> io::Result<Vec<String>> {
+    let (rows, stored) = read_pinned(records)?;
+    let keys = if rows.is_empty() { Keys::default() } else { read_stored(PINNED_TABLE, &stored) };
+    Ok(keys.of(server).map(|(id, _)| id.into()).collect())
+}
+
+/// The IDs of this server's keys that it has retired.
+pub(crate) fn retired_ids(records: &mut Database) -> io::Result<Vec<String>> {
+    let mut ids = Vec::new();
+    records.each(RETIRED_TABLE, |id, _| ids.push(String::from_utf8_lossy(id).into()))?;
+    Ok(ids)
+}
+
 /// Pins an import's keys beside any others under their IDs, which other rooms may need.
 pub(crate) fn pin_imported(
     records: &mut Database,

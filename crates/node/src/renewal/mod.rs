@@ -33,6 +33,7 @@ use self::view::{Key, LEVELS, RoomView, Snapshot};
 use crate::author::retries::{Turns, digest};
 use crate::author::{NotSent, draft_of};
 use crate::directory::Directory;
+use crate::join::Joins;
 use crate::member::Members;
 use crate::refusals::Digest;
 use crate::{Author, Draft, JobError, Records, Replicas, Stop};
@@ -47,6 +48,7 @@ pub struct Renewals {
     members: Members,
     author: Author,
     replicas: Replicas,
+    joins: Arc<Joins>,
     records: Records,
     stop: Stop,
     /// One renewal works on a room at a time, so that a retry finds the first request's events.
@@ -93,6 +95,7 @@ impl Renewals {
         members: Members,
         author: Author,
         replicas: Replicas,
+        joins: Arc<Joins>,
         records: Records,
         stop: Stop,
     ) -> Self {
@@ -101,6 +104,7 @@ impl Renewals {
             members,
             author,
             replicas,
+            joins,
             records,
             stop,
             turns: Arc::default(),
@@ -216,6 +220,7 @@ impl Renewals {
             removal: &removal,
             tally,
             handled: HashSet::new(),
+            last_renewed: Vec::new(),
             is_outdated: false,
         };
         for ids in row.before.unmerged.chunks(BATCH) {
@@ -232,7 +237,31 @@ impl Renewals {
                 pass.renew(view.entries(&state, keys.into()).await?).await?;
             }
         }
-        if pass.is_outdated { Err(JobError::Outdated) } else { Ok(()) }
+        if pass.is_outdated {
+            return Err(JobError::Outdated);
+        }
+        self.save_elsewhere(&view, &removal.event, pass.last_renewed).await
+    }
+
+    /// Has another disk save the newest renewed entry under these keys, as for any acknowledged event. An earlier
+    /// pass may have made it, and have failed at that. A member's send has seen to it.
+    async fn save_elsewhere(
+        &self,
+        view: &RoomView,
+        removal: &Pdu,
+        keys: Vec<Key>,
+    ) -> Result<(), JobError> {
+        if keys.is_empty() || matches!(view, RoomView::Member(_)) {
+            return Ok(());
+        }
+        let mut entries = view.present_entries(keys).await?;
+        entries.retain(|it| it.sender() == removal.sender());
+        match entries.iter().max_by_key(|it| it.depth()) {
+            Some(newest) if self.replicas.save_copies_with_past(newest).await? == 0 => {
+                self.joins.save_as_a_member_would(newest).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The event of a request that has failed. It is noted, since a later one may soon take its place in the state.
@@ -288,6 +317,8 @@ struct Pass<'a> {
     removal: &'a Removal,
     tally: &'a Mutex<Renewed>,
     handled: HashSet<Key>,
+    /// The keys of the last batch in which this pass, or an earlier one, has renewed anything.
+    last_renewed: Vec<Key>,
     /// Whether an entry has changed before its renewal was made, so that another pass must look at it.
     is_outdated: bool,
 }
@@ -319,6 +350,10 @@ impl Pass<'_> {
         let count = drafts.len();
         let NotSent { refused, outdated } = self.view.send_all(drafts).await?;
         self.is_outdated |= outdated > 0;
+        let is_renewed = |it: &Pdu| it.sender() == self.removal.event.sender();
+        if count > refused + outdated || present.iter().any(is_renewed) {
+            self.last_renewed = entries.iter().map(key_of).collect();
+        }
         let mut tally = self.tally.lock();
         (tally.sent, tally.refused) =
             (tally.sent + count - refused - outdated, tally.refused + refused + blanks);

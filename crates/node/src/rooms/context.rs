@@ -14,7 +14,7 @@ use roomstate_store::{Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
 use tokio::sync::Semaphore;
 
 use super::{Hearings, Priority};
-use crate::keys::KeyStore;
+use crate::keys::{self, KeyStore};
 use crate::metrics::Metrics;
 use crate::policy_server::PolicyRequests;
 use crate::{JobError, Records, Settings, Stop, identity};
@@ -124,7 +124,20 @@ impl Context {
         )
         .into();
         let budget = |burst| Mutex::new(Budget::new(limits.sender_rates(), burst));
-        let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
+        let earlier = identity::EarlierKeys {
+            pinned: match key_file.exists() {
+                true => Vec::new(),
+                false => records.transact(|it| keys::pinned_ids(it, &settings.name))?,
+            },
+            retired: records.transact(keys::retired_ids)?,
+        };
+        let key = identity::open_server_key(
+            (&settings.name, &key_file),
+            &folder,
+            &records,
+            &losses,
+            earlier,
+        )?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
         identity::note_secrets(&key_file, &folder)?;

@@ -10,6 +10,7 @@ use roomstate_federation::ClientError;
 use roomstate_protocol::parents::Position;
 use roomstate_protocol::residents::MAX_LISTED;
 use roomstate_room::{Membership, StateId};
+use roomstate_store::copied;
 
 use super::client::Remote;
 use super::offer::beyond;
@@ -33,9 +34,19 @@ enum Holders {
     /// have held it, so a silent one is taken to have what it has made.
     Unmet,
     /// The residents and the replicas of a server without a user. It owes them what those replicas have made,
-    /// and these events, which members have handed to it. Residents need show it nothing, so a replica counts that has had a
+    /// and the events that it has `taken` from members. Residents need show it nothing, so a replica counts that has had a
     /// user, and thus guards those events itself.
-    OfMirror(HashSet<EventId>),
+    OfMirror {
+        taken: HashSet<EventId>,
+        /// Those that were taken off the list, and have not synced the room since. They may be gone for good.
+        former_replicas: BTreeSet<ServerName>,
+    },
+}
+
+impl Holders {
+    fn is_former_replica(&self, name: &str) -> bool {
+        matches!(self, Self::OfMirror { former_replicas, .. } if former_replicas.contains(name))
+    }
 }
 
 /// What the servers that were asked have said.
@@ -75,11 +86,13 @@ impl Syncing {
         followers: Vec<ServerName>,
         taken: HashSet<EventId>,
     ) -> Result<Vec<EventId>, JobError> {
-        let list = move |room: &mut LiveRoom| Receivers::of(room, &followers);
-        let Receivers { residents, unmet, removals, of_mirror } =
+        let ever_replicas = self.rooms.context().records.run(copied::owners).await?;
+        let list = move |room: &mut LiveRoom| Receivers::of(room, &followers, ever_replicas);
+        let Receivers { residents, unmet, removals, of_mirror, former_replicas } =
             room.run_admitted(Priority::Live, list).await?;
         let unshown_by = async |names, kind| self.unshown_by(room, names, kind).await;
-        let mut owed = unshown_by(of_mirror, Holders::OfMirror(taken)).await?.events();
+        let mut owed =
+            unshown_by(of_mirror, Holders::OfMirror { taken, former_replicas }).await?.events();
         owed.extend(match unshown_by(residents.clone(), Holders::Residents).await? {
             // One that we have not met may be the only one that still holds the room.
             Unshown::NoneIfSilentOnesHold if !unmet.is_empty() => {
@@ -154,7 +167,7 @@ impl Syncing {
             answers.holding.append(&mut silent);
         }
         // A silent resident may have deleted the room, so its earlier word counts only if all of them have given it.
-        silent.retain(|it| !replicas.contains(it));
+        silent.retain(|it| !replicas.contains(it) && !kind.is_former_replica(it));
         if silent.is_empty() {
             return Ok(Unshown::Events(owed_after(answers).await?));
         }
@@ -176,13 +189,21 @@ struct Receivers {
     unmet: BTreeSet<ServerName>,
     removals: Removals,
     of_mirror: BTreeSet<ServerName>,
+    former_replicas: BTreeSet<ServerName>,
 }
 
 impl Receivers {
-    fn of(room: &mut LiveRoom, followers: &[ServerName]) -> Result<Self, JobError> {
+    fn of(
+        room: &mut LiveRoom,
+        followers: &[ServerName],
+        ever_replicas: BTreeSet<String>,
+    ) -> Result<Self, JobError> {
         let (context, state) = (room.context.clone(), newest_state(room)?);
         let (own, replicas) = (&context.settings.name, context.settings.replica_names());
         let known = room.known_residents()?.clone();
+        let mut former_replicas =
+            BTreeSet::from_iter(ever_replicas.into_iter().map(ServerName::from));
+        former_replicas.retain(|it| !replicas.contains(it) && !known.names.contains(it));
         let (residents, former): (BTreeSet<_>, _) = known
             .names
             .into_iter()
@@ -198,12 +219,13 @@ impl Receivers {
         let joined = room.joined_servers(state);
         let unmet = BTreeSet::from_iter(joined.iter().filter(is_unmet).take(MAX_LISTED).cloned());
         let mut of_mirror = BTreeSet::new();
-        let others = if residents.is_empty() { &unmet } else { &residents };
+        let others = if residents.is_empty() { &unmet } else { &residents } - &former_replicas;
         if !joined.contains(own) && others.len() + followers.len() > 0 {
-            of_mirror.extend(replicas.iter().filter(|it| room.present().has_had_user(it)).cloned());
-            of_mirror.extend(others.iter().cloned());
+            let all_replicas = replicas.iter().chain(&former_replicas);
+            of_mirror.extend(all_replicas.filter(|it| room.present().has_had_user(it)).cloned());
+            of_mirror.extend(others);
         }
-        Ok(Self { residents, unmet, removals, of_mirror })
+        Ok(Self { residents, unmet, removals, of_mirror, former_replicas })
     }
 }
 
@@ -255,7 +277,9 @@ async fn owed_after(
         // to a server that has no user.
         let is_replica = |origin: &str| replicas.iter().any(|it| *it == *origin);
         let is_in_our_care = |origin: &str, id| match &kind {
-            Holders::OfMirror(taken) => taken.contains(&id) || is_replica(origin),
+            Holders::OfMirror { taken, .. } => {
+                taken.contains(&id) || is_replica(origin) || kind.is_former_replica(origin)
+            }
             _ if *own == *origin => true,
             Holders::Unmet => {
                 has_taken_part && (lacking.contains(origin) || !joined.contains(origin))

@@ -96,6 +96,7 @@ async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), Mat
             server.sync.undelivered(room, followers, taken.into_iter().collect()).await?;
         let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
         owed.extend(to_residents);
+        owed.extend(server.matrix.owed_notices(room.room_id()).await?);
         if owed.is_empty() {
             return Ok(());
         } else if began.elapsed() >= timers.deletion_patience {
