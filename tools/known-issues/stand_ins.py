@@ -2,6 +2,7 @@
 import shutil
 
 from lib.federation import Server, patiently, start_all
+from lib.gaps import Home, start_together
 from lib.joins import join_status, try_send
 from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 from lib.synapse import Synapse
@@ -42,4 +43,19 @@ def member_that_joins_through_synapse_keeps_its_second_disk():
     require(is_there, "the message was acknowledged while no other server was up, and no server has it")
 
 
-run([member_that_joins_through_synapse_keeps_its_second_disk])
+@must_hold
+def only_resident_beside_synapses_can_send():
+    """A server asks to be a member of a room of two Synapses, of which one is dead. Its witness is up and does not hold the room, so it
+    becomes the only resident. Its user must be able to talk. In the control it asks to be a resident."""
+    with set_up():
+        home, dead, witness = Home(), Home("T"), Server("W")
+        start_together(home, dead, witness, server := Server("M", witnesses=[witness]))
+        dead.join(room := home.create(), home)
+        server.join(room, [home], "resident" if CONTROL else "verified", 60)
+        require(within(45, lambda: join_status(server, room).get("stage") == "resident"), "it does not become a resident")
+        dead.kill()
+    sent = patiently(30, lambda: try_send(server, room, {"body": "hello"}, txn_id="a"))
+    require(sent.status == 200, f"after 30 s the send gets {sent}")
+
+
+run([member_that_joins_through_synapse_keeps_its_second_disk, only_resident_beside_synapses_can_send])

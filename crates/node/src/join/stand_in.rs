@@ -14,8 +14,8 @@ use roomstate_federation::ClientError;
 use roomstate_protocol::Timers;
 use roomstate_protocol::feed::wire::{Delivery, Receipt};
 
-use super::{Joins, MAX_CONTACTS, refusals, standing};
-use crate::rooms::other_servers;
+use super::{Joins, MAX_CONTACTS, client, refusals, standing};
+use crate::rooms::other_servers_but;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, room_path};
 
 /// How many of the room's other residents are asked when no witness or contact answers.
@@ -51,16 +51,32 @@ impl Joins {
     }
 
     /// Whether there is nobody to wait for: each witness and each other server of the room says that it has no
-    /// copy, or speaks only Matrix.
+    /// copy, or speaks only Matrix. Those that are known to are not asked, since a room has many and some are dead.
     async fn is_last_resident(&self, room: &RoomHandle, event: &Pdu) -> Result<bool, JobError> {
-        let others = room.run_admitted(Priority::Live, other_servers).await?;
+        let sync = self.residency.sync.clone();
+        let read = move |room: &mut LiveRoom| {
+            let (mut plain, known) = (sync.followers(room)?, room.known_residents()?.clone());
+            plain.retain(|name| !known.names.contains(name));
+            Ok((other_servers_but(room, &plain.into_iter().collect())?, known))
+        };
+        let (others, known) = room.run_admitted(Priority::Live, read).await?;
         let all = others.iter().chain(&self.rooms.context().settings.witnesses.servers);
         let lacks_room = async |name: &ServerName| {
             if name == self.name() || standing::has_gone(room, name).await {
                 return true;
             }
-            let answer = refusals::ask(&self.parts.client, name, event).await;
-            matches!(answer, Err(ClientError::Refused(it)) if matches!(&*it.errcode, "M_NOT_FOUND" | "M_UNRECOGNIZED"))
+            match refusals::ask(&self.parts.client, name, event).await {
+                Err(ClientError::Refused(it))
+                    if matches!(&*it.errcode, "M_NOT_FOUND" | "M_UNRECOGNIZED") =>
+                {
+                    true
+                }
+                // A proxy may say that for a resident that is down.
+                Err(error) => {
+                    !known.names.contains(name) && client::failure(error).shows_only_matrix()
+                }
+                Ok(_) => false,
+            }
         };
         Ok(others.len() <= MAX_CONTACTS
             && !join_all(Vec::from_iter(all.map(lacks_room))).await.contains(&false))

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_certificate::{Link, Policy};
+use roomstate_certificate::{Finding, Link, Policy};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
@@ -76,7 +76,7 @@ impl View {
 
 impl Member {
     /// Asks those signers of a refused update that are no known holders whether they have our bans.
-    pub(super) fn look_for_ban_holders(&self, mut signers: BTreeSet<ServerName>) {
+    pub(super) fn look_for_ban_holders(&self, mut signers: BTreeSet<ServerName>, update: &Finding) {
         let view @ View { progress, ban_holders, .. } = &*self.view.borrow();
         signers.retain(|signer| !ban_holders.contains(signer));
         if signers.is_empty() || progress.ban_heads.is_empty() {
@@ -85,7 +85,8 @@ impl Member {
         self.contacts.lock().needs_ban_holders =
             self.recency(view).is_read_only(now().time, &TIMERS);
         for witness in signers {
-            self.spawn(self.clone().ask_whether_it_holds(witness, progress.ban_heads.clone()));
+            let heads = progress.ban_heads.clone();
+            self.spawn(self.clone().ask_whether_it_holds(witness, heads, update.clone()));
         }
     }
 
@@ -98,7 +99,7 @@ impl Member {
         request.send().await.is_ok()
     }
 
-    async fn ask_whether_it_holds(self, witness: ServerName, heads: Vec<EventId>) {
+    async fn ask_whether_it_holds(self, witness: ServerName, heads: Vec<EventId>, update: Finding) {
         if self.is_held_by(&witness, &heads).await {
             let add = move |_: &Inner, _: &mut Database, view: &mut View| {
                 if view.progress.ban_heads == heads {
@@ -108,7 +109,7 @@ impl Member {
             };
             let _ = self.write(add).await;
         } else if self.status().read_only {
-            Box::pin(self.offer_spare_copies(witness)).await;
+            Box::pin(self.offer_spare_copies(witness, &update)).await;
         }
     }
 }

@@ -12,7 +12,8 @@ use rand::seq::SliceRandom;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
+    At, Finding, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified,
+    verify,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
@@ -174,13 +175,13 @@ async fn keep_following(member: &Member) -> Vec<Vec<EventId>> {
 
 impl Member {
     /// Finds out what it takes for the signers of a refused update to count next time.
-    fn look_into(&self, signers: BTreeSet<ServerName>) {
+    fn look_into(&self, signers: BTreeSet<ServerName>, update: &Finding) {
         let clocks = self.services.witnesses.clocks();
         for witness in signers.iter().filter(|signer| !clocks.knows(signer)).cloned() {
             let member = self.clone();
             self.spawn(async move { drop(learn_clock(&member, witness).await) });
         }
-        self.look_for_ban_holders(signers);
+        self.look_for_ban_holders(signers, update);
     }
 
     /// Whether a new frame cites events that neither it nor the timeline has. The way from an entry to a
@@ -512,7 +513,7 @@ async fn try_to_take(
     let place = first_look::Place::Update { has_holes, passing: &restrictions };
     let look = Box::pin(member.first_look((&finding.at, finding.state_hash), frame, place)).await?;
     let events = frame.events.len();
-    let signers = signers_of(&checked.signatures);
+    let (signers, update) = (signers_of(&checked.signatures), finding.clone());
     let take = move |member: &Inner, database: &mut Database, view: &mut View| {
         let restrictions = evasions::not_yet_merged(member, database, restrictions)?;
         let start = view.progress.timeline.next;
@@ -523,7 +524,7 @@ async fn try_to_take(
     let age = member.write(take).await?;
     tracing::debug!(%feeder, events, ?age, "an update has been checked");
     if age.is_none() {
-        member.look_into(signers);
+        member.look_into(signers, &update);
     }
     if let Some(age) = age {
         member.contacts.lock().lacks_witnesses = false;

@@ -740,7 +740,8 @@ impl Member {
             (removed, "This server is no longer in the room."),
             (
                 !removed && read_only,
-                "This server is read-only until a resident and its witnesses are in reach.",
+                "This server is read-only until a resident and its witnesses are in reach. \
+                 If they have crossed a gap, set `assume.from` and join with `until: resident`.",
             ),
             (!removed && stale, "The witnesses have not confirmed this server's view lately."),
             (

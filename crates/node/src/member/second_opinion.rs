@@ -5,6 +5,7 @@
 
 use futures::FutureExt;
 use futures::future::select_ok;
+use roomstate_certificate::{At, Hash};
 use roomstate_event::{ServerName, server_of};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::wire::{AncestryRequest, JoinedUserRequest};
@@ -135,15 +136,24 @@ impl Member {
     /// Refuses unless our state proves that a server has a user in the room, and passes its ACL.
     pub(super) async fn require_joined_user(&self, server: &ServerName) -> Result<(), ClientError> {
         let progress = self.view.borrow().progress.clone();
-        let request = JoinedUserRequest { heads: progress.head_ids(), server: server.clone() };
+        self.require_joined_user_at((&progress.at(), progress.parsed_state_hash().ok()), server)
+            .await
+    }
+
+    /// The same for any state that the witnesses have signed.
+    pub(super) async fn require_joined_user_at(
+        &self,
+        (at, state_hash): (&At, Option<Hash>),
+        server: &ServerName,
+    ) -> Result<(), ClientError> {
+        let request = JoinedUserRequest { heads: at.events().into(), server: server.clone() };
         let request = self.post(server, "joined_user", &request).max_response_bytes(4 << 10);
         let user: Option<String> = request.send().await?.json().await?;
         let entries = async {
             let key = ("m.room.member".into(), user.filter(|it| server_of(it) == Some(server))?);
-            let state_hash = progress.parsed_state_hash().ok()?;
             let (by, acl) = (key.1.clone(), (SERVER_ACL.into(), String::new()));
-            (!progress.unmerged_bans.contains_key(&by)).then_some(())?;
-            self.proven_entries(&progress.at(), state_hash, &[key, acl]).await.ok()
+            (!self.view.borrow().progress.unmerged_bans.contains_key(&by)).then_some(())?;
+            self.proven_entries(at, state_hash?, &[key, acl]).await.ok()
         };
         let entries = entries.await.unwrap_or_default();
         let is_in = entries.iter().any(|it| membership_of(it).as_deref() == Some("join"))

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use futures::future::join_all;
+use roomstate_certificate::Finding;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Backoff;
@@ -77,32 +78,33 @@ impl Member {
         .await
     }
 
-    /// Sends a witness the bans that it lacks with their ancestors, unless that was tried lately.
-    pub(super) async fn offer_spare_copies(&self, witness: ServerName) {
+    /// Sends a witness the bans that it lacks with their ancestors, unless that was tried lately. It has signed an `update`.
+    pub(super) async fn offer_spare_copies(&self, witness: ServerName, update: &Finding) {
         let is_due = |at: &_| now().since(*at) >= TIMERS.feed.member_stale;
         if !self.contacts.lock().offered_copies_at.get(&witness).is_none_or(is_due) {
             return;
         }
         self.contacts.lock().offered_copies_at.insert(witness.clone(), now().time);
-        let mut copies = self.spare_copies().await.unwrap_or_default();
-        if copies.values().any(|it| may_remove(it, &witness)) {
-            return;
-        }
-        let mut wanted = self.view.borrow().progress.ban_heads.clone();
-        let (mut branch, mut below, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
-        while let Some(id) = wanted.pop() {
-            match copies.remove(&id) {
-                Some(event) => {
-                    wanted.extend(event.prev_events().iter().filter(|it| seen.insert(**it)));
-                    branch.push(event);
-                }
-                None => below.push(id),
+        let copies = self.spare_copies().await.unwrap_or_default();
+        let ban_heads = self.view.borrow().progress.ban_heads.clone();
+        let (mut branch, mut below) = branch_of(copies.clone(), ban_heads);
+        let removals = branch.iter().filter(|it| may_remove(it, &witness));
+        let removals = Vec::from_iter(removals.map(Pdu::id));
+        // The update's state tells whether it has stayed, once that has them all. Up to the next it may read anyway.
+        if !removals.is_empty() {
+            let state = (&update.at, Some(update.state_hash));
+            let (Ok(merged), Ok(())) = tokio::join!(
+                self.ancestors_among(&removals, update.at.events()),
+                self.require_joined_user_at(state, &witness),
+            ) else {
+                return;
+            };
+            if let Some(&next) = removals.iter().find(|id| !merged.contains(id)) {
+                (branch, below) = branch_of(copies, vec![next]);
             }
         }
-        below.retain(|id| branch.iter().all(|it| it.id() != *id));
         // Otherwise the witness would be left with a ban that waits for good.
         if !branch.is_empty() && self.is_held_by(&witness, &below).await {
-            branch.sort_by_key(Pdu::depth);
             let _ = self.push(&witness, &branch).await;
         }
     }
@@ -119,6 +121,26 @@ impl Member {
         let page = self.ask_residents(&[], |holder| self.signed_page(holder, events)).await?.1;
         self.write(move |member, database, _| keep(member, database, page)).await
     }
+}
+
+/// The copies that some events lead to, oldest first, and the other events that they cite.
+fn branch_of(
+    mut copies: BTreeMap<EventId, Pdu>,
+    mut wanted: Vec<EventId>,
+) -> (Vec<Pdu>, Vec<EventId>) {
+    let (mut branch, mut below) = (Vec::new(), Vec::new());
+    let mut seen = BTreeSet::from_iter(wanted.iter().copied());
+    while let Some(id) = wanted.pop() {
+        match copies.remove(&id) {
+            Some(event) => {
+                wanted.extend(event.prev_events().iter().filter(|it| seen.insert(**it)));
+                branch.push(event);
+            }
+            None => below.push(id),
+        }
+    }
+    branch.sort_by_key(Pdu::depth);
+    (branch, below)
 }
 
 /// Keeps copies of those events that are newest in the timeline.

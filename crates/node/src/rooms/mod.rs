@@ -86,7 +86,9 @@ pub(crate) use self::noting_residents::{is_resident, note_residents, renew_resid
 pub use self::outdated::{Act, Sign, may_hide_demotion, note_sign, require_current};
 pub(crate) use self::outdated::{last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
-pub(crate) use self::own_place::{has_had_user, has_lost_its_place, is_kept_by_resolution, is_out};
+pub(crate) use self::own_place::{
+    has_had_user, has_lost_its_place, is_kept_by_resolution, is_out, other_servers_but,
+};
 pub use self::own_place::{
     other_servers, remaining_with_power_over, remaining_without_us, require_not_left_behind,
 };

@@ -1,5 +1,7 @@
 //! Whether this server still has a place in a room, by the events that it holds.
 
+use std::collections::BTreeSet;
+
 use roomstate_event::{ServerName, is_user_of, json};
 use roomstate_federation::HostPort;
 
@@ -97,9 +99,18 @@ pub fn require_not_left_behind(room: &mut LiveRoom) -> Result<(), JobError> {
 
 /// Some of the other servers that are in the room.
 pub fn other_servers(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    other_servers_but(room, &BTreeSet::new())
+}
+
+/// The same without some.
+pub(crate) fn other_servers_but(
+    room: &mut LiveRoom,
+    left_out: &BTreeSet<ServerName>,
+) -> Result<Vec<ServerName>, JobError> {
     let (state, mut names) = (room.present().state()?, Vec::new());
     for name in room.joined_servers(state) {
         if names.len() < MAX_SERVERS
+            && !left_out.contains(&name)
             && name != room.context.settings.name
             && HostPort::parse(&name).is_some()
             && room.present().check_acl(&name).is_ok()

@@ -289,6 +289,11 @@ impl Syncing {
         self.rooms.context()
     }
 
+    /// The room's servers that are taken to speak only Matrix.
+    pub(crate) fn followers(&self, room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+        self.host().followers(room)
+    }
+
     fn host(&self) -> &dyn Host {
         &**self.host.get().expect("no task or route runs before the start")
     }

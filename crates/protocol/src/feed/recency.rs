@@ -43,7 +43,7 @@ pub enum Move {
 pub enum Hold {
     /// No resident has proven any heads lately, for lack of residents or of witnesses.
     #[error(
-        "this server is read-only in that room until a resident and its witnesses are in reach"
+        "this server is read-only in that room until a resident and its witnesses are in reach. If they have crossed a gap, its operator must join the room again as a resident, with `assume.from`"
     )]
     ReadOnly,
     /// The heads may lack a ban or the like, which a state event on them could undo.

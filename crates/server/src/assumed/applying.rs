@@ -1,9 +1,10 @@
 //! Making a room's history agree with the assumptions that the operator has asked for.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use roomstate_event::EventId;
-use roomstate_matrix::{has_undelivered_setting, prepare_for_withdrawal};
+use roomstate_event::{EventId, Pdu};
+use roomstate_matrix::{has_undelivered_setting, owed_to_followers, prepare_for_withdrawal};
 use roomstate_node::rooms::{idle, leave_behind};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Subject, Unchecked};
@@ -116,8 +117,7 @@ fn apply(Kept(kept): &Kept, room: &mut LiveRoom) -> Result<Option<Vec<Listed>>, 
     }
 }
 
-/// The forward extremities that are no younger and less deep than the event are taken to lie behind the gap,
-/// unless they have a setting that has not reached the other side.
+/// Forward extremities that lie behind the gap cease to be such, unless they have a setting that has not reached the other side.
 fn assume_state(
     room: &mut LiveRoom,
     (at, state): (EventId, &[EventId]),
@@ -126,13 +126,9 @@ fn assume_state(
 ) -> Result<Standing, JobError> {
     let mut stand_ins = Vec::new();
     if let Some(event) = room.event(&at)?.filter(|_| room.is_waiting(&at)) {
+        let owed = owed_to_followers(room)?;
         for id in room.heads() {
-            let head = room.held(&id)?;
-            let is_older = head.origin_server_ts() <= event.origin_server_ts();
-            if is_older
-                && head.depth() < event.depth()
-                && !has_undelivered_setting(room, id, state)?
-            {
+            if lies_behind(room, id, &event, &owed)? && !has_undelivered_setting(room, id, state)? {
                 stand_ins.push(id);
             }
         }
@@ -141,4 +137,25 @@ fn assume_state(
         &Assumption { at, state: state.into(), stand_ins, origin: origin.clone() },
         copies,
     )
+}
+
+/// Whether a `head` is no younger and less deep than the event `after` a gap, but for messages that are `owed` to
+/// a Matrix server. Their merge could undo what lies in the gap, so they are cited only once that is known to be harmless.
+fn lies_behind(
+    room: &mut LiveRoom,
+    head: EventId,
+    after: &Pdu,
+    owed: &BTreeSet<EventId>,
+) -> Result<bool, JobError> {
+    let (mut unread, mut seen) = (vec![head], BTreeSet::new());
+    while let Some(id) = unread.pop() {
+        let event = room.held(&id)?;
+        if event.origin_server_ts() > after.origin_server_ts() || event.depth() >= after.depth() {
+            if event.state_key().is_some() || !owed.contains(&id) {
+                return Ok(false);
+            }
+            unread.extend(event.prev_events().iter().filter(|it| seen.insert(**it)));
+        }
+    }
+    Ok(true)
 }
