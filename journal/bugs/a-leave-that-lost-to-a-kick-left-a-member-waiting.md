@@ -14,6 +14,13 @@ Residents could have allowed the leave as well. But a kicked server can write a 
 **Test.** The scenario `leave-that-loses-to-a-kick-ends-a-member-s-waiting`.
 
 **Cost.** One more question to the witnesses for each that a removed member asks. Such a user can no longer read that room's history on this server.
-After its own leave a member asks for two minutes, and again after each start. A kick that is merged later leaves reads of that former room at 503 until then.
 
-**Still open.** A partition of over two minutes: `leave-that-loses-to-a-late-kick-ends-a-member-s-waiting` is expected to fail. Asking whenever a read of the last state gets 403 has not been tried.
+## A kick that is merged later
+
+**Cause.** After its own leave a member asked for two minutes, and again after each start. A longer partition outlasted that.
+
+**Fix.** From then on it asks whenever no resident has answered a request about its last state. That is the only time at which the answer matters.
+
+**Test.** The scenario `leave-that-loses-to-a-late-kick-ends-a-member-s-waiting`.
+
+**Cost.** The first such read still gets 503. While all residents are down, reads cost a question to the witnesses, with pauses that grow to a minute.

@@ -4,7 +4,7 @@ import time
 from lib.clients import Person, become_member, homeserver
 from lib.federation import BUSY, in_room, require_alike
 from lib.members import Room
-from lib.scenarios import CONTROL, eventually, require, run, set_up, within
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 
 def lose_to_a_kick(partition):
@@ -34,6 +34,7 @@ def lose_to_a_kick(partition):
     eventually(75, check)
 
 
+@must_hold
 def leave_that_loses_to_a_late_kick_ends_a_member_s_waiting():
     """A member's only user leaves, and is kicked beyond a partition of over two minutes. After the heal its client must be told that
     it is out. In the control nobody kicks it."""

@@ -7,6 +7,7 @@ use roomstate_certificate::chunk::Range;
 use roomstate_certificate::frame::{self, Frame};
 use roomstate_certificate::{At, Claim, Hash, Link};
 use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_protocol::Backoff;
 use roomstate_protocol::feed::wire::{Place, PlaceRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::SERVER_ACL;
@@ -124,20 +125,26 @@ async fn remover(member: &Member, LastPage { heads, frame, .. }: &LastPage) -> O
 }
 
 /// Waits until the witnesses find this server in the room again, and then takes part again. A removal
-/// by others is no more final than any state. After a leave of its own it asks only a few times, since
-/// another of its users may have joined just then.
+/// by others is no more final than any state. After a leave of its own it asks a few times, since
+/// another of its users may have joined just then. Later it asks only when no resident answers it.
 pub(super) async fn come_back(member: &Member) {
     let own_name = member.services.client.signing_key().server();
-    let mut pauses = roomstate_protocol::Backoff::new(&TIMERS.feed.member_return);
+    let [mut pauses, mut rests] = [(); 2].map(|()| Backoff::new(&TIMERS.feed.member_return));
     loop {
-        match member.ending() {
+        let is_due = match member.ending() {
             None => return,
-            Some(Ending::Removed(by)) if by.as_deref().and_then(server_of) != Some(own_name) => {}
-            Some(Ending::Removed(_)) if pauses.failures() < ASKED_AFTER_LEAVE => {}
+            Some(Ending::Removed(by)) => {
+                by.as_deref().and_then(server_of) != Some(own_name)
+                    || pauses.failures() < ASKED_AFTER_LEAVE
+            }
             Some(_) => std::future::pending().await,
-        }
-        let pause = pauses.fail(&mut rand::rng());
+        };
+        let pause = if is_due { &mut pauses } else { &mut rests }.fail(&mut rand::rng());
         sleep(pause).await;
+        if !is_due {
+            let unanswered = member.contacts.lock().unanswered.clone();
+            unanswered.notified().await;
+        }
         if member.has_place().await.unwrap_or(false) {
             tracing::info!(room = member.room_id().as_str(), "this server is in the room again");
             let resume = |_: &Inner, _: &mut Database, View { progress, .. }: &mut View| {

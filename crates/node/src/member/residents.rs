@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,6 +15,7 @@ use roomstate_federation::{Lane, Request, now};
 use roomstate_protocol::Time;
 use roomstate_protocol::feed::wire::ChunksRequest;
 use serde::Serialize;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::{Inner, Member, MemberError, TIMERS};
@@ -53,6 +55,8 @@ pub(super) struct Contacts {
     pub is_asked_to_rest: bool,
     /// Whether the next feed should be signed by witnesses that are known to hold our bans.
     pub needs_ban_holders: bool,
+    /// Rung when no resident has answered a removed member.
+    pub unanswered: Arc<Notify>,
     /// Feeders, each with a witness whose signature it has sent and we could not use, newest first.
     /// Either of the two may be to blame, so it counts for that feeder alone.
     unusable: VecDeque<(ServerName, ServerName)>,
@@ -189,6 +193,9 @@ impl Inner {
             }
         };
         let answered = timeout(TIMERS.feed.member_patience, asking).await.ok().flatten();
+        if answered.is_none() && self.view.borrow().progress.last_readable.is_some() {
+            self.contacts.lock().unanswered.notify_one();
+        }
         answered.ok_or(MemberError::Unanswered(failure))
     }
 }
