@@ -13,4 +13,21 @@ At first a client was still told that it is not in such a room. It now gets 503 
 
 **Test.** The scenarios `replica-that-comes-back-with-a-loss-hides-no-room` and `client-is-told-that-a-room-may-be-lost`.
 
-**Cost.** After a replaced machine, a mistyped room ID gets 503 until `accept-loss`. `/sync` cannot name a room of which nothing is left, and gives a stand-in leave for one that its token names.
+**Cost.** After a replaced machine, a mistyped room ID gets 503 until `accept-loss`.
+
+## `/sync` gave a leave meanwhile
+
+**Cause.** The first answer after a lost stream took back each room that the client's token named and the server lacked. It was the only chance, since the next token named those no more.
+For the same reason, a room that was in doubt at that moment was never taken back.
+
+**Fix.** The next tokens go on naming such a room. It is `unavailable` while the loss is listed, and gets its stand-in leave afterwards.
+
+**Test.** The scenario `sync-takes-back-no-room-before-its-loss-is-accepted`.
+
+**Cost.** After a replaced machine, the leave of a room that was deleted meanwhile also waits for `accept-loss`.
+
+## What remains
+
+A first `/sync` and `joined_rooms` leave that room out: `first-sync-leaves-out-no-room-that-may-be-lost` is expected to fail.
+Take two runs in which the machine is replaced. In one the server never ran without its replica, and in the other it did and made a room. The new disk, the replica and the request are the same in both.
+The first must be answered without the operator, and nothing can name the room in the second.

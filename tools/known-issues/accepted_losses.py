@@ -71,23 +71,52 @@ def replica_notices_an_old_disk_after_an_accepted_loss():
     require(bool(losses := a.status()["losses"]) != CONTROL, f"the losses are {losses}")
 
 
+@set_up()
+def lose_a_room_that_no_replica_knows():
+    """Returns the server, a client, its lost room, and its last sync token."""
+    group = server, replica = replicas("AB", clients=True)
+    server.flags.append(f"--set=age_notes={FOLDER / 'notes'}")
+    start_all(group)
+    ada, paired = Person(server, "ada"), list(server.flags)
+    server.stop(), replica.stop()
+    server.drop_flags("--replica")
+    server.start()
+    room = ada.create()
+    since = ada.ok("GET", "sync")["next_batch"]
+    server.wipe()
+    CONTROL or shutil.rmtree(FOLDER / "notes")
+    server.flags = paired
+    start_all(group)
+    return server, ada, room, since
+
+
+@must_hold
+def sync_takes_back_no_room_before_its_loss_is_accepted():
+    """As below, for a client that goes on syncing. It must hear that the room is unavailable, and get a leave once the loss is accepted."""
+    server, ada, room, since = lose_a_room_that_no_replica_knows()
+    for turn in range(0 if CONTROL else 3):
+        answer = ada.ok("GET", "sync", since=since)
+        since, rooms = answer["next_batch"], answer["rooms"]
+        require(room not in rooms["leave"], "the client is told that it has left the room")
+        require(("unavailable" in str(rooms["join"].get(room))) == (turn == 0), f"answer {turn} has {rooms}")
+    server.do("accept-loss")
+    if (reply := patiently(20, lambda: ada.ask("GET", "sync", since=since))).status != 401 or not CONTROL:
+        require(reply.status == 200 and room in reply.json["rooms"]["leave"], f"once the loss is accepted, /sync gives {reply}")
+        require(not ada.ok("GET", "sync", since=reply.json["next_batch"])["rooms"]["leave"], "the leave comes twice")
+
+
+def first_sync_leaves_out_no_room_that_may_be_lost():
+    """As below, for a client without a token. A list of its rooms must have that one, or be refused."""
+    _, ada, room, _ = lose_a_room_that_no_replica_knows()
+    for path in "sync", "joined_rooms":
+        require((reply := ada.ask("GET", path)).status == 503 or room.encode() in reply.body, f"/{path} gives {reply}")
+
+
 @must_hold
 def client_is_told_that_a_room_may_be_lost():
     """A server drops its replica, and a client makes a room. The machine is replaced, and the replica named again. Until the loss is
     accepted, that client must not be told that it is not in the room. In the control the notes are kept."""
-    group = server, replica = replicas("AB", clients=True)
-    with set_up():
-        server.flags.append(f"--set=age_notes={FOLDER / 'notes'}")
-        start_all(group)
-        ada, paired = Person(server, "ada"), list(server.flags)
-        server.stop(), replica.stop()
-        server.drop_flags("--replica")
-        server.start()
-        room = ada.create()
-        server.wipe()
-        CONTROL or shutil.rmtree(FOLDER / "notes")
-        server.flags = paired
-        start_all(group)
+    server, ada, room, _ = lose_a_room_that_no_replica_knows()
     replies = [ada.ask_in(room, "GET", "state"), ada.ask_in(room, "GET", "messages", dir="b"), ada.try_to_say(room)]
     require(all(it.status == 503 for it in replies), f"its state, its messages and a send get {', '.join(map(str, replies))}")
     server.do("accept-loss")
@@ -123,4 +152,5 @@ def deletion_ends_a_join_that_comes_back():
 
 
 run([returning_replica_raises_no_accepted_loss, replica_notices_an_old_disk_after_an_accepted_loss,
+     sync_takes_back_no_room_before_its_loss_is_accepted, first_sync_leaves_out_no_room_that_may_be_lost,
      client_is_told_that_a_room_may_be_lost, deletion_ends_a_join_that_comes_back], seconds=200)

@@ -40,6 +40,9 @@ pub trait Host: Send + Sync + 'static {
     /// Refuses while the server may lack whole rooms.
     fn require_room_list(&self) -> Result<(), JobError>;
 
+    /// Whether a loss that is not accepted yet may have taken rooms which no replica has ever known.
+    fn may_have_had_other_rooms(&self) -> bool;
+
     /// A held room's current state.
     fn present(&self, room_id: RoomId) -> BoxFuture<'static, Result<Present, JobError>>;
 

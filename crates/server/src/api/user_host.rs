@@ -93,6 +93,10 @@ impl roomstate_users::Host for UserHost {
         }
     }
 
+    fn may_have_had_other_rooms(&self) -> bool {
+        self.server().map_or(true, |it| it.directory.may_have_had_other_rooms())
+    }
+
     fn present(&self, room_id: RoomId) -> BoxFuture<'static, Result<Present, JobError>> {
         let present = self.with_server(async move |server| present(&server, &room_id).await);
         present.map(|outcome| Ok(outcome?)).boxed()

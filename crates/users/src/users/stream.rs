@@ -89,9 +89,9 @@ impl Users {
             .map_or(Since::Start, |it| index.serial_of(it).map_or(Since::Unknown, Since::Serial));
         let follows_loss = since == Since::Unknown || point.is_some_and(|it| it.follows_loss);
         self.settle_rooms_of(following, user, since).await;
-        let unlisted = match since {
-            Since::Serial(_) => Vec::new(),
-            _ => self.unlisted_rooms(user, named.unwrap_or_default()).await?,
+        let (unlisted, undecided) = match since {
+            Since::Serial(_) if !follows_loss => Default::default(),
+            _ => self.unlisted_rooms(index, user, since, named.unwrap_or_default()).await?,
         };
         let (mut changes, mut failures) = (index.watch(user), 0);
         loop {
@@ -100,6 +100,8 @@ impl Users {
             let (mut next, mut rooms) =
                 index.changed_since(user, since.serial().filter(|_| !options.whole_state));
             next.point.follows_loss = follows_loss;
+            next.rooms.retain(|it| !undecided.contains(&it.0));
+            next.rooms.splice(..0, undecided.iter().map(|it| (it.clone(), false)));
             rooms.retain(|it| !it.entry.is_blank());
             for room in &unlisted {
                 if !rooms.iter().any(|it| it.room_id == room.room_id) {
@@ -109,6 +111,9 @@ impl Users {
             rooms.retain(&wanted);
             let allowance = Allowance::new(options.max_bytes);
             let reads = Vec::from_iter(rooms.iter().map(|it| {
+                // The stream has never had a room that is not listed.
+                let is_unlisted = it.entry.is_blank() && since != Since::Start;
+                let since = if is_unlisted { Since::Unknown } else { since };
                 self.read_or_skip(index, user, it, (since, follows_loss), (options, &allowance))
             }));
             let outcomes: Vec<_> = stream::iter(reads).buffered(ROOMS_READ_AT_ONCE).collect().await;
@@ -158,36 +163,50 @@ impl Users {
 
     /// A first answer is a list of the user's rooms. So it names those that the index lacks as unavailable.
     /// It also takes back the rooms that are `named` by a token of a lost stream, and that have no sign of the user.
+    /// The second list has those that cannot be taken back yet. The next token names them again.
     async fn unlisted_rooms(
         &self,
+        index: &Index,
         user: &str,
+        since: Since,
         mut named: Vec<(RoomId, bool)>,
-    ) -> Result<Vec<UserRoom>, JobError> {
-        let mut rooms = Vec::new();
+    ) -> Result<(Vec<UserRoom>, Vec<RoomId>), JobError> {
+        let (mut rooms, mut undecided, is_first) = (vec![], vec![], since.serial().is_none());
+        let is_unknown = |id: &RoomId| index.room_of(user, id).is_none_or(|it| it.entry.is_blank());
+        named.retain(|(id, is_invite)| is_first || !is_invite && is_unknown(id));
+        if !is_first && named.is_empty() {
+            return Ok((rooms, undecided));
+        }
         if !named.is_empty() {
             let open = self.host.invites().await;
             named.retain(|(id, _)| !open.iter().any(|it| it.user_id == user && it.room_id == *id));
         }
         for (room_id, doubt) in self.doubts(user).await? {
             // A stranger's token can name any room, and must not tell which one is in trouble.
-            match doubt {
-                Doubt::Joining | Doubt::Behind { .. } => named.retain(|it| it.0 != room_id),
-                Doubt::MayHaveLost(_) | Doubt::Unproven => {
-                    named.retain(|&(_, is_invite)| is_invite)
-                }
-            }
-            match doubt {
-                Doubt::Behind { is_join: true, failure } => {
-                    rooms.push(UserRoom::unavailable(room_id, failure));
-                }
-                // The stream gives the room once it is here, and could not take back one that never comes.
-                // A refusal would keep every user from all other rooms.
-                Doubt::Joining | Doubt::Behind { .. } | Doubt::MayHaveLost(_) | Doubt::Unproven => {
-                }
+            let is_in_doubt = |(id, is_invite): &mut (RoomId, bool)| match doubt {
+                Doubt::Joining | Doubt::Behind { .. } => *id == room_id,
+                Doubt::MayHaveLost(_) | Doubt::Unproven => !*is_invite,
+            };
+            undecided.extend(named.extract_if(.., is_in_doubt).filter(|it| !it.1).map(|it| it.0));
+            // The stream gives any other room once it is here, and could not take back one that never comes.
+            // A refusal would keep every user from all other rooms.
+            if let Doubt::Behind { is_join: true, failure } = doubt
+                && is_first
+            {
+                rooms.push(UserRoom::unavailable(room_id, failure));
             }
         }
+        if self.host.may_have_had_other_rooms() {
+            let reason = "this server may have lost that room: see `roomstate status`";
+            for (room_id, _) in named.extract_if(.., |(_, is_invite)| !*is_invite) {
+                let room = UserRoom::unavailable(room_id.clone(), JobError::unavailable(reason));
+                rooms.extend(is_first.then_some(room));
+                undecided.push(room_id);
+            }
+        }
+        undecided.retain(is_unknown);
         rooms.extend(named.into_iter().map(|it| UserRoom::forgotten(it.0)));
-        Ok(rooms)
+        Ok((rooms, undecided))
     }
 
     /// A room's news, if it has any. One room that cannot be read must not hold up the others, so it is
