@@ -1,6 +1,6 @@
 """Joins without witnesses that are verified, and can then never be finished."""
 from lib.clients import Person, accept_loss, homeserver
-from lib.federation import BUSY, Server, require_alike, start_all
+from lib.federation import ACCOMPLICE, BUSY, Server, escape, require_alike, start_all
 from lib.joins import join_status, try_send
 from lib.members import Links
 from lib.module import Front
@@ -18,26 +18,99 @@ from lib.scenarios import (
 PULLING = {"/log", "/packed", "/chunk"}
 
 
-def join_that_loses_to_a_ban_before_its_history_has_come_ends():
-    """A newcomer joins through A, while B bans it beyond a partition. It can fetch the room only after the heal.
-    Its user must be told that it is out, and not to wait. In the control nobody bans it."""
-    links, servers = Links(), [Server(label) for label in "ABN"]
+def lose_before_the_history(shut_out, join_rule="public", contact_vanishes=False):
+    """Returns the newcomer's client, once it has been told where it is, with the room and the moderator."""
+    links, servers = Links(), [Server("A"), Server("B"), homeserver("N")]
     contact, moderator, newcomer = servers
+    # An ACL knows no ports.
+    name = f"{ACCOMPLICE}:{newcomer.port}"
+    newcomer.flags, newcomer.name = [name if it == newcomer.name else it for it in newcomer.flags], name
     links.attach(*servers)
     front = Front(contact)
     with set_up():
         start_all(servers)
-        moderator.settle_in(room := contact.create(), [contact])
-        require_alike([contact, moderator], room, contact.send(room, "m.room.power_levels", {"users": {moderator.user: 50}}, state_key=""))
+        newcomer.user = (nia := Person(newcomer, "nia")).id
+        room = contact.create(join_rule)
+        for user in [moderator.user, nia.id] * (join_rule == "invite"):
+            contact.set_membership(room, user, "invite")
+        moderator.settle_in(room, [contact])
+        require_alike([contact, moderator], room, contact.send(room, "m.room.power_levels", {"users": {moderator.user: 100}}, state_key=""))
         links.separate([moderator], [contact, newcomer])
         front.failed |= PULLING
-        last = moderator.say(room) if CONTROL else moderator.set_membership(room, newcomer.user, "ban")
-        contact.say(room)
-        require((join := newcomer.join(room, [contact])).reached("verified"), f"the join: {join}")
+        last = moderator.say(room) if CONTROL else shut_out(moderator, room, newcomer)
+        parent = contact.say(room)
+        require((join := newcomer.join(room, [contact, *[moderator] * contact_vanishes])).reached("verified"), f"the join: {join}")
         links.heal(), links.separate([moderator], [newcomer])
         require_alike([contact, moderator], room, last, 60)
+        if contact_vanishes:
+            links.separate([contact], [newcomer]), front.failed.clear()
+            require_alike([contact, moderator], room, parent, 60)
+            contact.kill()
     front.failed.clear(), links.heal()
-    eventually(80, lambda: require((reply := try_send(newcomer, room, {"body": "hello"})).status not in BUSY, f"a message gets {reply}"))
+
+    def check():
+        require((reply := nia.try_to_say(room)).status == (200 if CONTROL else 403), f"a message gets {reply}")
+        require((reply := nia.ask("GET", "joined_rooms")).status == 200 and (room.encode() in reply.body) == CONTROL, f"the list is {reply}")
+        # A is the room's only notary, and the operator's message needs one.
+        require((reply := try_send(newcomer, room, {"body": "hello"})).status not in BUSY or contact_vanishes, f"the operator's message gets {reply}")
+    eventually(120, check)
+    return nia, room, moderator
+
+
+def ban(moderator, room, newcomer):
+    return moderator.set_membership(room, newcomer.user, "ban")
+
+
+def let_in_again(nia, room, moderator):
+    if not CONTROL:
+        moderator.set_membership(room, nia.id, "leave"), moderator.set_membership(room, nia.id, "invite")
+        eventually(60, lambda: nia.join(room, moderator))
+    require_alike([moderator], room, nia.say(room), 60)
+
+
+@must_hold
+def join_that_loses_to_a_ban_before_its_history_has_come_ends():
+    """A newcomer joins through A, while B bans it beyond a partition. It can fetch the room only after the heal.
+    Its user must be told that it is out, and not to wait. After an unban it can join. In the control nobody bans it."""
+    let_in_again(*lose_before_the_history(ban))
+
+
+@must_hold
+def join_that_loses_to_a_ban_ends_although_its_contact_vanishes():
+    """The same, but it also names B, and A goes for good after the heal."""
+    lose_before_the_history(ban, contact_vanishes=True)
+
+
+@must_hold
+def invited_join_that_loses_to_a_ban_before_its_history_has_come_ends():
+    """The same in a closed room."""
+    let_in_again(*lose_before_the_history(ban, "invite"))
+
+
+@must_hold
+def join_that_loses_to_an_acl_before_its_history_has_come_ends():
+    """The same with an ACL for the ban."""
+    lose_before_the_history(lambda moderator, room, _: moderator.send(room, "m.room.server_acl", {"allow": ["*"], "deny": [ACCOMPLICE]}, state_key=""))
+
+
+@must_hold
+def join_whose_contact_loses_its_disk_is_found_at_another_resident():
+    """A takes a client's join and passes it on to B, but loses its disk before the newcomer has verified it. The room has that user, so
+    its server must get the room. In the control A keeps its disk."""
+    front, other, server = Front(contact := Server("A")), Server("B"), homeserver("N")
+    with set_up():
+        start_all([contact, other, server])
+        other.settle_in(room := contact.create(), [contact])
+        require_alike([contact, other], room, other.say(room))
+        nia = Person(server, "nia")
+        front.failed.add("/history")
+        joining = Background(lambda: nia.ask("POST", f"join/{escape(room)}", {}, timeout=120, via=contact.name))
+        require(within(60, lambda: other.membership(room, nia.id) == "join"), "B does not get the join")
+        if not CONTROL:
+            contact.wipe(), contact.launch(), accept_loss(contact)
+        front.failed.clear()
+        joining.result()
+    eventually(90, lambda: require((reply := nia.try_to_say(room)).status == 200, f"a message gets {reply}"))
 
 
 @must_hold
@@ -66,4 +139,6 @@ def lost_join_of_a_former_resident_is_listed_no_more():
     eventually(20, check)
 
 
-run([join_that_loses_to_a_ban_before_its_history_has_come_ends, lost_join_of_a_former_resident_is_listed_no_more], seconds=300)
+run([join_that_loses_to_a_ban_before_its_history_has_come_ends, join_that_loses_to_a_ban_ends_although_its_contact_vanishes,
+     invited_join_that_loses_to_a_ban_before_its_history_has_come_ends, join_that_loses_to_an_acl_before_its_history_has_come_ends,
+     join_whose_contact_loses_its_disk_is_found_at_another_resident, lost_join_of_a_former_resident_is_listed_no_more], seconds=300)

@@ -300,7 +300,12 @@ async fn look_after(joins: &Joins, plain: &Arc<dyn PlainJoins>, join: &Join) {
                     let loss = unwitnessed::watch_for_loss(parts, join, &verified);
                     tokio::join!(
                         loss,
-                        unwitnessed::watch_for_denials(&parts.client, join, &verified)
+                        unwitnessed::watch_for_denials(
+                            &parts.client,
+                            &joins.rooms,
+                            join,
+                            &verified
+                        )
                     );
                 }
             };

@@ -290,6 +290,11 @@ impl JoinStatus {
         self.refused_by.iter().filter(|it| it.ends_with(DENIAL))
     }
 
+    /// The servers that those name.
+    pub(super) fn deniers(&self) -> impl Iterator<Item = &str> {
+        self.refused_by.iter().filter_map(|it| it.strip_suffix(DENIAL))
+    }
+
     /// Replaces those entries.
     pub(super) fn note_denials(&mut self, servers: &[ServerName]) {
         self.refused_by.retain(|it| !it.ends_with(DENIAL));

@@ -4,7 +4,7 @@
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use roomstate_event::ServerName;
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
@@ -14,7 +14,8 @@ use tokio::time::sleep;
 use super::parts::Parts;
 use super::refusals::{ask, ask_or_offer};
 use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
-use crate::JobError;
+use crate::rooms::Rooms;
+use crate::{JobError, LiveRoom, Priority};
 
 /// Whether the user of a join is in the room, for a request that names the contacts `via`. One
 /// resident's no is enough, since that only leads to a new join, which is verified like the first.
@@ -43,7 +44,13 @@ pub(super) async fn is_joined(
 }
 
 /// Has the status name the residents that say that the join's user is out, while none says otherwise.
-pub(super) async fn watch_for_denials(client: &Client, join: &Join, verified: &VerifiedJoin) {
+/// If they have also handed over what forbids the join, it is withdrawn until one does.
+pub(super) async fn watch_for_denials(
+    client: &Client,
+    rooms: &Rooms,
+    join: &Join,
+    verified: &VerifiedJoin,
+) {
     let is_fetching = |it: &JoinStatus| it.stage < Stage::Resident;
     while join.status().is_some_and(|it| is_fetching(&it)) {
         sleep(Timers::DEFAULT.join.join_stall).await;
@@ -61,16 +68,39 @@ pub(super) async fn watch_for_denials(client: &Client, join: &Join, verified: &V
         }
         deniers.retain(|_| !is_in);
         join.update(|it| it.status.note_denials(&deniers));
-        // An earlier version has withdrawn it on such a word.
         if is_in && join.status().is_some_and(|it| is_fetching(&it) && it.may_be_reinstated()) {
             join.reinstate().await;
+        } else if !deniers.is_empty()
+            && let Some(rule) = rule_against(rooms, &verified.join).await
+            && join.status().is_some_and(|it| is_fetching(&it) && it.withdrawn.is_none())
+        {
+            let user = verified.join.sender();
+            let reason = format!("a concurrent event has won over the join of {user}: {rule}");
+            join.withdraw(Withdrawal::Removed, reason).await;
         }
     }
 }
 
+/// Why our copy of the room forbids a join that it cannot resolve. It must have all that the join cites,
+/// or a liar could bring up a ban that has been lifted since.
+async fn rule_against(rooms: &Rooms, join: &Pdu) -> Option<String> {
+    let (room, join) = (rooms.get(&join.room_id().into())?, join.clone());
+    let look = move |room: &mut LiveRoom| {
+        let has = |id: &EventId| room.position(id).is_some();
+        if has(&join.id()) || !join.auth_events().iter().all(has) {
+            return Ok(None);
+        }
+        match room.present().check(&join) {
+            Err(JobError::Forbidden(rule)) => Ok(Some(rule)),
+            outcome => outcome.map(|()| None),
+        }
+    };
+    room.run(Priority::Join, look).await.ok()?
+}
+
 /// Withdraws a join whose parents other residents lack, if those that took it do not give them in
 /// time. They may be lost or hostile, or have made an event that no resident takes. Or they say themselves that
-/// they no longer have those.
+/// they no longer have those, or that the user is out and so gets none.
 pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
     let is_open = |it: &JoinStatus| it.stage < Stage::Resident && it.withdrawn.is_none();
     let fetched = |it: &JoinStatus| (it.entries_fetched, it.events_fetched);
@@ -82,13 +112,18 @@ pub(super) async fn watch_for_loss(parts: &Parts, join: &Join, verified: &Verifi
         let is_late = fetched(&status) == fetched(&before)
             || !status.missing_keys.is_empty()
             || now().time.since(began) > time_for_history(status.certificate_bytes);
+        let is_denied = is_denied(&status);
         let is_late = is_late
             && is_open(&status)
-            && (do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await
+            && (is_denied
+                || do_others_lack_its_parents(parts, verified, &status.held_by, &contacts).await
                 || have_holders_lost_it(parts, verified, &status.held_by).await);
         if is_late && was_late && join.status().is_some_and(|it| is_open(&it)) {
             let holders = status.held_by.join(", ");
-            let reason = format!("only {holders} took the join, and its history does not come");
+            let reason = match is_denied {
+                true => "the residents deny the join, and do not give its history".into(),
+                false => format!("only {holders} took the join, and its history does not come"),
+            };
             return join.withdraw(Withdrawal::Lost, reason).await;
         }
         was_late = is_late;
@@ -110,6 +145,15 @@ async fn do_others_lack_its_parents(
     others.iter().zip(&answers).any(|(name, answer)| {
         matches!(answer, Err(Failure::LacksParents(_))) && (!is_taken || contacts.contains(name))
     })
+}
+
+/// Whether all that have taken the join say that its user is out, or another resident does, and none says
+/// otherwise. They may show nothing of what has won. The same servers could say that they lack the join's parents.
+fn is_denied(status: &JoinStatus) -> bool {
+    let deniers = Vec::from_iter(status.deniers());
+    let is_holder = |name: &&str| status.held_by.iter().any(|it| it == name);
+    !deniers.iter().all(is_holder)
+        || !deniers.is_empty() && status.held_by.iter().all(|it| deniers.contains(&it.as_str()))
 }
 
 /// Whether all that have taken the join now lack its parents or its room, as after a lost disk.

@@ -159,6 +159,8 @@ pub struct NotJoined {
     pub contacts: Vec<(ServerName, Failure)>,
     /// The join events that a resident may have saved, whatever it has answered.
     pub maybe_saved: Vec<Pdu>,
+    /// The contacts, and the residents that those have named. Such an event may have reached any of them.
+    pub residents: Vec<ServerName>,
     /// The refusal that most of the named contacts agree on. Only that is passed on to our user,
     /// who takes it as final.
     pub refusal: Option<Refusal>,

@@ -8,7 +8,7 @@ use roomstate_event::{Pdu, ServerName};
 use super::attempt::{Attempt, Basis, Sender};
 use super::newcomer::Remote;
 use super::quorum::Quorum;
-use super::{Failure, JoinTemplate, Joined, Newcomer, NotJoined, Refusal};
+use super::{Failure, JoinTemplate, Joined, MAX_REFERRALS, Newcomer, NotJoined, Referral, Refusal};
 
 /// The statuses of a refusal that are about the user or the room. A 401 would say that our user's
 /// token is wrong.
@@ -75,7 +75,10 @@ impl Newcomer {
         let refusal = PASSED_ON.iter().find_map(|status| self.agreed_refusal(&contacts, *status));
         let plain = contacts.iter().filter(|(_, failure)| failure.shows_only_matrix());
         let are_most_plain = self.are_most(plain.map(|(name, _)| name));
-        Some(NotJoined { contacts, maybe_saved, refusal, are_most_plain })
+        let templates = self.servers.values().filter_map(|it| it.template.as_ref());
+        let named = templates.flat_map(|it| it.residents.iter().take(MAX_REFERRALS));
+        let residents = contacts.iter().map(|it| &it.0).chain(named).cloned().collect();
+        Some(NotJoined { contacts, maybe_saved, residents, refusal, are_most_plain })
     }
 
     /// A refusal with this status, if most contacts have given one and no other has offered a join.
@@ -93,17 +96,40 @@ impl Newcomer {
     }
 
     /// Whether these servers are most of the named contacts. A resident stands for the member that
-    /// has referred us to it, and one that has left the room does not count.
+    /// has brought us to it, and together they stand for a member that names no others.
     fn are_most<'a>(&self, servers: impl Iterator<Item = &'a ServerName>) -> bool {
-        let named = servers.filter_map(|name| self.servers[name].contact_of.as_ref());
+        let servers = BTreeSet::from_iter(servers);
+        let names_only_those = |name: &&ServerName| {
+            self.referrals_with_say(name).is_some_and(|it| it.is_subset(&servers))
+        };
+        let named = servers.iter().filter_map(|name| self.servers[*name].contact_of.as_ref());
+        let named = named.chain(self.contacts_with_say().filter(names_only_those));
         2 * BTreeSet::from_iter(named).len() > BTreeSet::from_iter(self.contacts_with_say()).len()
     }
 
-    /// The named contacts, but for those that have left the room.
+    /// The named contacts, but for those that have left the room, and members that name only such servers.
     fn contacts_with_say(&self) -> impl Iterator<Item = &ServerName> {
         self.config.contacts.iter().filter(|name| {
-            self.servers.get(*name).is_none_or(|it| it.request.failure != Some(Failure::HasLeft))
+            !self.has_left(name) && self.referrals_with_say(name).is_none_or(|it| !it.is_empty())
         })
+    }
+
+    /// If a contact has referred us to some residents, those of them that have not left the room.
+    fn referrals_with_say(&self, contact: &ServerName) -> Option<BTreeSet<&ServerName>> {
+        match self.failure_of(contact)? {
+            Failure::Referred(Referral { residents }) if !residents.is_empty() => {
+                Some(residents.iter().take(MAX_REFERRALS).filter(|it| !self.has_left(it)).collect())
+            }
+            _ => None,
+        }
+    }
+
+    fn has_left(&self, name: &ServerName) -> bool {
+        self.failure_of(name) == Some(&Failure::HasLeft)
+    }
+
+    fn failure_of(&self, name: &ServerName) -> Option<&Failure> {
+        self.servers.get(name)?.request.failure.as_ref()
     }
 
     /// Whether a contact has refused every join, and none on its own template can follow.
@@ -123,8 +149,7 @@ impl Newcomer {
     /// than a template, so the other contacts are given as long as a request may take.
     fn is_refused_by_most(&mut self) -> bool {
         let has_refused = |name: &&ServerName| {
-            let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());
-            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix))
+            matches!(self.failure_of(name), Some(Failure::Refused(_) | Failure::OnlyMatrix))
         };
         let refusals = self.config.contacts.iter().filter(has_refused).count();
         let with_say = self.contacts_with_say().count();

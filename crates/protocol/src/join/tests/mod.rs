@@ -498,6 +498,24 @@ fn a_refused_user_is_told_at_once_and_nothing_is_kept() {
 }
 
 #[test]
+fn a_member_takes_the_side_of_the_contacts_that_it_names() {
+    let passed_on = |names: &[&str], other: Failure| {
+        let residents = names.iter().map(|&it| it.into()).collect();
+        let world = World::default()
+            .contact("refusing", failing(refusal(403), honest(20)))
+            .contact("other", failing(other, honest(20)))
+            .contact("member", failing(Failure::Referred(Referral { residents }), honest(20)));
+        world.run().outcome.unwrap_err().refusal.map(|it| it.status)
+    };
+    assert_eq!(passed_on(&["refusing", "other"], Failure::HasLeft), Some(403));
+    assert_eq!(passed_on(&["other"], Failure::HasLeft), Some(403));
+    assert_eq!(passed_on(&["refusing"], Failure::TimedOut), Some(403));
+    assert_eq!(passed_on(&["refusing", "other"], Failure::TimedOut), None);
+    assert_eq!(passed_on(&["other"], Failure::TimedOut), None);
+    assert_eq!(passed_on(&[], Failure::HasLeft), None);
+}
+
+#[test]
 fn a_retry_hint_is_obeyed() {
     let mut busy = honest(50);
     busy.fails[1] = Some(Failure::Busy("later".into(), Duration::from_secs(10)));

@@ -1,12 +1,15 @@
 //! A client's request to join, kept for as long as a contact may have a join of it that this server has not verified.
 
+use std::io;
 use std::time::Duration;
 
 use roomstate_event::{RoomId, ServerName};
-use roomstate_federation::now_ms;
+use roomstate_federation::{HostPort, now_ms};
 use roomstate_matrix::MEMBER;
+use roomstate_node::join::MAX_CONTACTS;
 use roomstate_node::{Condition, Draft, JobError};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
@@ -48,8 +51,34 @@ impl Attempt {
         let earlier =
             Self::stored(server, room_id, &draft.sender).await?.into_iter().flat_map(|it| it.via);
         attempt.via.extend(earlier.filter(|it| !via.contains(it)));
-        attempt.via.truncate(roomstate_node::join::MAX_CONTACTS);
+        attempt.via.truncate(MAX_CONTACTS);
         attempt.store(server).await
+    }
+
+    /// Has further servers asked, since a contact may lose the join after it has passed it on. An attempt
+    /// that has been replaced stays as it is.
+    pub async fn with_contacts(
+        self,
+        server: &Server,
+        names: Vec<ServerName>,
+    ) -> Result<Self, JobError> {
+        let mut wider = self.clone();
+        for name in names.into_iter().filter(|it| it != server.name()) {
+            let is_new = HostPort::parse(&name).is_some() && !wider.via.contains(&name);
+            wider.via.extend(is_new.then_some(name));
+        }
+        wider.via.truncate(MAX_CONTACTS);
+        if wider == self {
+            return Ok(self);
+        }
+        let replace = move |records: &mut Database| {
+            if !self.is_newest(records)? {
+                return Ok(self);
+            }
+            records.put(TABLE, &key(&self.room_id, &self.user), &serde_json::to_vec(&wider)?)?;
+            Ok(wider)
+        };
+        server.records().run(replace).await
     }
 
     /// Notes that a user has left, and returns its attempt if that has changed.
@@ -109,12 +138,15 @@ impl Attempt {
 
     pub async fn end(self, server: &Server) {
         let delete = server.records().run(move |records| {
-            let is_newest = records.get(TABLE, &key(&self.room_id, &self.user))?
-                == Some(serde_json::to_vec(&self)?);
+            let is_newest = self.is_newest(records)?;
             if is_newest { records.delete(TABLE, &key(&self.room_id, &self.user)) } else { Ok(()) }
         });
         // Only the disk can fail here, and that stops the server.
         let _ = delete.await;
+    }
+
+    fn is_newest(&self, records: &mut Database) -> io::Result<bool> {
+        Ok(records.get(TABLE, &key(&self.room_id, &self.user))? == Some(serde_json::to_vec(self)?))
     }
 
     async fn store(self, server: &Server) -> Result<Self, JobError> {

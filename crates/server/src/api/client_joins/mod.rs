@@ -65,7 +65,7 @@ async fn finish_if_taken(server: Arc<Server>, attempt: Attempt) {
         } else if let Some(clients) = server.client_api.get()
             && let Ok(_place) = clients.reserve_room(&draft.sender, room_id).await
         {
-            let _ = join_as_newcomer(&server, room_id, &draft, via).await;
+            let _ = join_as_newcomer(&server, room_id, &draft, (via, &mut Vec::new())).await;
         }
     }
     attempt.end(&server).await;
@@ -145,14 +145,17 @@ pub(super) async fn join(
         },
         false => {
             let attempt = Attempt::begin(&server, &room_id, &draft, &contacts).await?;
-            let mut outcome = join_as_newcomer(&server, &room_id, &draft, &contacts).await;
+            let mut met = Vec::new();
+            let mut outcome =
+                join_as_newcomer(&server, &room_id, &draft, (&contacts, &mut met)).await;
             // An invite is shown once we have signed it, which is before its server puts it into the room.
             if outcome.as_ref().is_err_and(|it| it.status == 403)
                 && !server.matrix.inviters(&room_id, &draft.sender).is_empty()
             {
                 tokio::time::sleep(Timers::DEFAULT.matrix.invite_check).await;
-                outcome = join_as_newcomer(&server, &room_id, &draft, &contacts).await;
+                outcome = join_as_newcomer(&server, &room_id, &draft, (&contacts, &mut met)).await;
             }
+            let attempt = attempt.with_contacts(&server, met).await?;
             server.spawn(finish_if_taken(server.clone(), attempt));
             outcome?
         }
@@ -174,11 +177,12 @@ pub(super) async fn join(
 }
 
 /// Returns false if the room is held without ever having been joined, so that its events need no verifying.
+/// The servers that may have a failed join are added to `met`.
 async fn join_as_newcomer(
     server: &Arc<Server>,
     room_id: &RoomId,
     draft: &Draft,
-    via: &[ServerName],
+    (via, met): (&[ServerName], &mut Vec<ServerName>),
 ) -> Result<bool, MatrixError> {
     server.rooms.require_not_deleted(room_id)?;
     // A room that the operator has brought in has no limit.
@@ -203,7 +207,15 @@ async fn join_as_newcomer(
             send_event(server, room_id, draft.clone(), None, false).await?;
             server.joins.go_on(room_id, Stage::Verified).await?.boxed()
         }
-        statuses => statuses?.boxed(),
+        Err(error) => {
+            if let JoinError::Unverifiable { outcome, .. } = &error
+                && !outcome.maybe_saved.is_empty()
+            {
+                met.extend(outcome.residents.iter().cloned());
+            }
+            return Err(error.into());
+        }
+        Ok(statuses) => statuses.boxed(),
     };
     if is_new {
         fetch_limit::watch(server, room_id).await?;
