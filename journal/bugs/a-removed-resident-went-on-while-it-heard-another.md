@@ -14,3 +14,12 @@ A refusal also had no end if its server had left behind the gap. A user whose ow
 **Test.** The scenario `resident-that-is-removed-behind-a-gap-acknowledges-nothing-although-it-hears-another`, and `matrix_servers::a_moderator_s_refusal_of_a_gap_ends_when_its_own_leave_comes`.
 
 **Cost.** One more request for each refusal. A server with that power can stop our sends without using it openly, until the operator runs `accept-loss`.
+
+## What remains
+
+A user who is promoted behind the gap can kick ours while the promoter's server is down. Only a server without power then refuses us, and sends go on. The server says `caught_up: false`, and names that Synapse in `refused_by`.
+`resident-that-a-new-moderator-has-removed-behind-a-gap-acknowledges-nothing` is expected to fail.
+
+Synapse gives a removed server no event, so the promotion cannot be fetched. Any member can answer 403, and send a kick that cites power levels which it never hands over. That is all that the honest server shows.
+Stopping for it would let any stranger in the room silence our users while a moderator's server is down, which `matrix_servers::a_refusal_of_a_gap_stops_nothing_whether_its_server_has_power_or_is_joining_or_gone` forbids.
+Naming that Synapse as a contact, or in `assume.from`, makes its word count.
