@@ -21,3 +21,8 @@ so a later one got a room that was in use, and the invited user read its history
 
 - An invite that waited for a slow server's signature replaced a ban and an unban from meanwhile. The entry is now looked at again once the signature has come: `slow-owed-invite-undoes-no-ban`.
 - The retry of a kick that had lacked its copies got 403, although it had taken the invite back: `retried-kick-of-an-owed-invite-succeeds`.
+
+## An invite whose answer was lost
+
+**Still open.** The invited server shows an invite once it has signed it. If its answer is lost, the room never has that invite, so a decline ends nothing there, and the next try invites the user again: `owed-invite-whose-answer-was-lost-stays-declined`.
+The second decline works. The invited server cannot tell that try from a new invite, and to drop a new one would be worse.

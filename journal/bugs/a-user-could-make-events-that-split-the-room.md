@@ -23,10 +23,27 @@ A model that tested the connectors found two holes in that:
 - Redaction also strips `notifications`, in every room version, and the rules read that when the levels change. It now counts like the level for invites, if it is above what such a change takes:
   `synapse-s-edit-of-redacted-notification-levels-splits-no-room` and `our-edit-of-redacted-notification-levels-splits-no-room`.
 
-**Still open.** An invite that comes before the new levels still splits the room: `invite-under-redacted-power-levels-during-an-outage-splits-no-room`, and by a race `invite-right-after-redacted-power-levels-splits-no-room`.
-So does one in a room whose highest user is not ours, or is a member's: `power-levels-that-synapse-redacts-split-no-room`.
+The next tester found that the renewal itself did harm, now that it ran in every version:
+
+- It overlooked the creators of version 12, who are not listed. So it was applied after a creator's concurrent change, and undid that: `renewal-of-levels-undoes-no-change-by-a-creator` and `renewal-of-levels-undoes-no-demotion-by-a-creator`.
+- To Synapse it adds the lost levels. If one was above its sender's, Synapse rejected it and all our later events. Its sender must now have them all: `renewal-of-notification-levels-splits-no-room` and `renewal-by-the-highest-user-below-a-lost-level-splits-no-room`.
+
+## An invite that comes before the new levels
 
 We built the new levels on the parents of the rejected invite, so that Synapse's merge would judge that by them. It failed, and was undone: Synapse kept the join. A merge judges a join by the invite that it cites, if the state has no entry for its user.
-A kick of that user would make both sides agree, but was not built, since any member could then have our highest user send kicks.
+
+**Fix.** Once the levels are whole again, the same user kicks whoever has joined by such an invite. Both sides accept that. It takes a join that the kicked user's own server has signed, and that user must be out here,
+so no member can have anybody else kicked. Beyond 256 such events in a room there are no kicks. Nor is there one for a user whom Synapse may have banned, since the kick would lift that.
+
+**Test.** The scenarios `invite-under-redacted-power-levels-during-an-outage-splits-no-room` and `invite-right-after-redacted-power-levels-splits-no-room`.
+
+**Cost.** A kick that nobody has asked for, also for joins from before the upgrade. Its user has read the room until then, and what it has sent stays rejected here.
+
+**Still open.**
+
+- A room whose highest user is not ours: `power-levels-that-synapse-redacts-split-no-room`. Or is a member's: `member-sends-redacted-power-levels-again`.
+- A public room. The kick cannot cite a join that is rejected here, so any merge on Synapse would apply that join after it.
+- A change of the levels that comes before ours: `edit-of-redacted-notification-levels-during-an-outage-splits-no-room`. All of Synapse's later events cite it, and no event of ours can be allowed on both sides and replace it there.
+
 Synapse judges that invite by whether the redaction had arrived, so two Synapses can differ too. No function of an event's ancestors agrees with both.
 Judging by the stripped levels once their redaction is an ancestor would thus only narrow the split. It was not built, since the step function, the seals and every certificate would need a new input, under a new rule set.

@@ -11,3 +11,14 @@
 **Test.** The scenarios `client-can-leave-a-room-whose-history-is-purged` and `leave-of-a-purged-room-outlasts-an-outage`.
 
 **Cost.** A leave during a slow fetch discards what has been fetched.
+
+## A join that waits for good
+
+The next tester had a user return to a room that her server still held, and leave before the history had come. The join was forgotten, but its event waited in the room, and counted as a join under way: every leave got 503.
+So did the old join of a user who had left, once another user's join had fetched it.
+
+**Fix.** A room notes the joins that are forgotten, and a waiting join does not count if a later leave of its user's waits too.
+
+**Test.** The scenarios `returning-user-can-leave-a-room-whose-history-is-purged`, `returning-user-can-leave-while-the-history-is-fetched` and `next-user-s-join-of-a-purged-room-brings-no-leaver-back`.
+
+**Cost.** One row for each such user in the room's file, which earlier versions ignore.

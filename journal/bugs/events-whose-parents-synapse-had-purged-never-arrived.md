@@ -23,6 +23,10 @@ Otherwise the source of an assumed state could have our user make any ban.
 
 **Cost.** Bans under the name of a user who has not asked for them. Like any renewal, one wins against a concurrent unban from a higher user.
 
+A model that read this fix suspected that a hostile source could use it. It could: it put a ban that had been lifted into its state, dropped a message, and our administrator signed that ban.
+Now each state that we had on coming to a gap must have the ban, or allow it as one that is new: `source-has-no-lifted-ban-renewed`. We could not get a demoted moderator's backdated ban renewed even before, and `source-has-no-backdated-ban-renewed` keeps that so.
+A source can still leave out an unban that lies within the gap.
+
 **Still open.** If none of our users may ban, or the merge would reset anything else: `message-of-a-plain-user-arrives-although-its-merge-would-lift-a-ban`.
 The event's parents are signed, Synapse merges whatever it puts in the timeline, and a new event would double the message. So either the entry or the delivery is lost.
 
@@ -35,4 +39,14 @@ Synapse fetches those parents, and then takes the repeats. That also serves the 
 
 **Test.** The scenarios `events-whose-parents-a-silent-synapse-has-purged-arrive` and `last-user-s-events-whose-parents-synapse-has-purged-arrive`.
 
-**Cost.** One more request for each repeat of a dropped event. A user who has been removed or muted sends no dummy event. Synapse would hide its late messages anyway.
+**Cost.** One more request for each repeat of a dropped event. A user who has been removed sends no dummy event. Synapse would hide its late messages anyway.
+
+## If our users may not speak
+
+We had written the same of a muted user, but Synapse takes such a user's memberships. A model that tested the connectors found that a change of name, and a reader's leave of a room for announcements, never arrived.
+
+**Fix.** A user who has been muted since sends the dummy event on the old parents, like one who has left. One who has left and could not speak there either leaves a second time, with the greater depth.
+
+**Test.** The scenarios `muted-user-s-events-whose-parents-synapse-has-purged-arrive` and `reader-s-leave-whose-parents-synapse-has-purged-arrives`.
+
+**Still open.** A reader who stays: `reader-s-events-whose-parents-synapse-has-purged-arrive`. All that it may send is another join, and [a needless join undoes a concurrent kick](a-join-that-nobody-asked-for-undid-a-kick.md).

@@ -291,11 +291,13 @@ def power_levels_that_synapse_redacts_are_sent_again():
     invite_under_redacted_levels(awaits_new_levels=True)
 
 
+@must_hold
 def invite_under_redacted_power_levels_during_an_outage_splits_no_room():
     """Like the next, but A is down meanwhile, and so gets the invite before it can send the levels again."""
     invite_under_redacted_levels(is_down=not CONTROL)
 
 
+@must_hold
 def invite_right_after_redacted_power_levels_splits_no_room():
     """In a private room of version 10, a moderator on Synapse redacts the power levels, and then invites a friend, which it may not.
     That races with A's new levels. In the control it redacts a message."""

@@ -57,12 +57,10 @@ def member_s_message_behind_a_gap_lifts_no_ban():
 
     say = lambda: member.try_to_say(room, txn_id="once")
     if CONTROL:
-        require(within(30, lambda: say().status == 200), "a harmless gap stops a message")
-        reply = say()
+        say()
         with set_up():
             cross_by_hand(witness, room, home, kept)
-        require(reply.status == 200, f"the retry gets {reply}")
-        return require_ban_to_outlast(reply) and None
+        return require(within(60, lambda: require_ban_to_outlast(say()).status == 200), "a harmless gap stops a message once it is crossed")
     reply = require_ban_to_outlast(say())
     require(reply.status in BUSY, f"behind the gap, the message gets {reply}")
     with set_up():

@@ -5,6 +5,7 @@ import time
 from lib.clients import Person, homeserver, replicas
 from lib.federation import API, require_alike, start_all
 from lib.gaps import pause, resume
+from lib.members import Front, Links
 from lib.scenarios import (
     CONTROL,
     execute,
@@ -81,4 +82,21 @@ def slow_owed_invite_undoes_no_ban():
     throughout(15, lambda: require(ada.membership(room, bob) == "leave", "the late invite replaces the unban"))
 
 
-run([owed_decline_closes_no_later_invite, retried_kick_of_an_owed_invite_succeeds, slow_owed_invite_undoes_no_ban])
+def owed_invite_whose_answer_was_lost_stays_declined():
+    """Bob's server gets the invites of a new room, and its answers are lost. Bob declines. In the control no answer is lost."""
+    with set_up():
+        links = Links()
+        server, away = homeserver("A", links=links), homeserver("B", links=links)
+        front = Front(links, server, away)
+        start_all([server, away])
+        ada, bob = Person(server, "ada"), Person(away, "bob")
+        front.meddle = lambda _, body, forward: not CONTROL and b"invite_room_state" in body and forward() and (502, b"")
+        room = ada.create(preset="private_chat", invite=[bob.id])
+        require(within(30, lambda: room in bob.sync(500)["invite"]), "the invite does not come")
+        bob.leave(room)
+        front.meddle = lambda *_: None
+    throughout(20, lambda: require(room not in bob.sync()["invite"], "the invite that Bob has declined comes again"))
+
+
+run([owed_decline_closes_no_later_invite, retried_kick_of_an_owed_invite_succeeds, slow_owed_invite_undoes_no_ban,
+     owed_invite_whose_answer_was_lost_stays_declined])

@@ -547,7 +547,26 @@ def slow_leave_voids_no_acknowledged_redaction():
     require(replies[0].result().status != 200 or within(10, is_erased), "the redaction got 200, and the other resident keeps the words")
 
 
-run([resident_s_renewal_undoes_no_unban, slow_leave_voids_no_acknowledged_redaction,
+@must_hold
+def decline_whose_reason_is_spam_is_refused_or_made():
+    """A user of a resident and one of a member decline an invite with a reason that the policy server refuses, and then without one.
+    In the control their reason is harmless."""
+    room = PolicedRoom()
+    for server in room.feeder, room.member:
+        with set_up():
+            room.ada.do(room.id, "invite", guest := Person(server, "guest"))
+            require(within(30, lambda: guest.sync(500) and guest.places.get(room.id) == "invite"), "the invite does not come")
+            room.settle()
+        reply = patiently(20, lambda: guest.ask_in(room.id, "POST", "leave", {"reason": "busy" if CONTROL else "spam"}))
+        if reply.status != 200:
+            guest.since = None
+            require(room.id in guest.sync()["invite"], f"the decline gets {reply}, and the invite is gone")
+            guest.leave(room.id)
+        require(within(20, lambda: room.ada.membership(room.id, guest) == "leave"),
+                f"on {server} the decline gets {reply.status}, and the room keeps the invite")
+
+
+run([decline_whose_reason_is_spam_is_refused_or_made, resident_s_renewal_undoes_no_unban, slow_leave_voids_no_acknowledged_redaction,
      planned_leave_hides_no_acknowledged_message, member_is_read_after_it_has_changed_sides,
      slow_leave_hides_no_acknowledged_message, renewal_undoes_no_later_change, member_s_renewal_undoes_no_unban,
      damaged_room_is_still_sent_to_synapse,

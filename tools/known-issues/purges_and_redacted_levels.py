@@ -1,10 +1,21 @@
 """Synapse's purges beside users who only read or who have left, and power levels that lose their notification levels."""
-from lib.clients import Person, homeserver
+import time
+
+from lib.clients import Person, become_member, homeserver
 from lib.federation import escape
 from lib.gaps import Home, start_together
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+    within,
+)
 
-LEVELS = "m.room.power_levels"
+LEVELS, GUEST = "m.room.power_levels", "@guest:example.org"
 
 
 def user_of(home, name):
@@ -20,15 +31,19 @@ def sam_and_ada(*others):
     return user_of(home, "sam"), Person(server, "ada")
 
 
+def levels_with_notifications(admin, room, *moderators):
+    levels = admin.ok_in(room, "GET", f"state/{LEVELS}/") | {"users": {it.id: 50 for it in moderators}, "notifications": {"room": 100}}
+    levels["events"][LEVELS] = 50
+    return levels
+
+
 @set_up()
 def room_with_redacted_levels(by_synapse=False):
     """In version 12, moderators may change the power levels, and only admins may notify the room. Ada or Sam redacts those, but not in the control."""
     sam, ada = sam_and_ada()
     mod, room = Person(ada.server, "mod"), ada.create()
     sam.join(room, ada.server), mod.join(room)
-    levels = ada.ok_in(room, "GET", f"state/{LEVELS}/") | {"users": {sam.id: 50, mod.id: 50}, "notifications": {"room": 100}}
-    levels["events"][LEVELS] = 50
-    sam.await_event(room, event := ada.put(room, LEVELS, levels))
+    sam.await_event(room, event := ada.put(room, LEVELS, levels_with_notifications(ada, room, sam, mod)))
     if not CONTROL and (reply := (sam if by_synapse else ada).ask_in(room, "PUT", f"redact/{escape(event)}/1", {})).status == 200:
         sam.await_event(room, reply.json["event_id"])
         within(30, lambda: sam.ask_in(room, "GET", f"state/{LEVELS}/", format="event").json["event_id"] != event)
@@ -51,6 +66,63 @@ def our_edit_of_redacted_notification_levels_splits_no_room():
     levels["users"]["@new:example.org"] = 10
     mod.put(room, LEVELS, levels)
     sam.await_event(room, mod.say(room), 40)
+
+
+def edit_of_redacted_notification_levels_during_an_outage_splits_no_room():
+    """While A is down, a moderator on Synapse redacts the power levels, and then changes them. In the control it redacts a message."""
+    with set_up():
+        sam, ada = sam_and_ada()
+        sam.join(room := ada.create(), ada.server)
+        sam.await_event(room, event := ada.put(room, LEVELS, levels_with_notifications(ada, room, sam)))
+        sam.await_event(room, message := ada.say(room))
+        ada.server.kill()
+        sam.redact(room, message if CONTROL else event)
+        sam.set_level(room, "@new:example.org", 10)
+        last = sam.say(room)
+        ada.server.start()
+    ada.await_event(room, last, 20)
+
+
+def member_sends_redacted_power_levels_again():
+    """In a room of version 10, the highest user is a member's. A moderator on Synapse redacts the power levels. In the control that
+    user is a resident's."""
+    with set_up():
+        witness, feeder = homeserver("W"), homeserver("F")
+        member = homeserver("M", witnesses=[witness])
+        start_together(home := Home(), witness, feeder, member)
+        sam, wes, mia = user_of(home, "sam"), Person(witness, "wes"), Person(member, "mia")
+        sam.join(room := wes.create(room_version="10"), witness)
+        member.user = mia.id
+        feeder.settle_in(room, [witness]), become_member(member, room, feeder)
+        levels = wes.ok_in(room, "GET", f"state/{LEVELS}/") | {"invite": 100, "users": {(wes if CONTROL else mia).id: 100, sam.id: 50}}
+        sam.await_event(room, event := wes.put(room, LEVELS, levels))
+        mia.await_event(room, sam.redact(room, event))
+    require(within(20, lambda: sam.ask_in(room, "GET", f"state/{LEVELS}/", format="event").json["event_id"] != event),
+            "Synapse keeps the redacted power levels")
+
+
+@must_hold
+def muted_user_s_events_whose_parents_synapse_has_purged_arrive(events_default=0):
+    """While Synapse is down, Ada changes her name three times. While her server is down, Sam mutes everybody, and Synapse goes on and
+    purges, which leaves it no gap. In the control nobody is muted."""
+    with set_up():
+        sam, ada = sam_and_ada()
+        ada.join(room := sam.create(power_level_content_override={"events_default": events_default}), home := sam.server)
+        ada.await_event(room, sam.say(room))
+        home.stop()
+        sent = [ada.put(room, "m.room.member", {"membership": "join", "displayname": name}, ada.id) for name in "ABC"]
+        ada.server.kill(), home.start()
+        CONTROL or sam.put(room, LEVELS, sam.ok_in(room, "GET", f"state/{LEVELS}/") | {"events_default": 50})
+        for number in range(20):
+            sam.put(room, "org.example.entry", {}, str(number))
+        home.purge(room, sam.say(room))
+        home.stop(), home.start(), ada.server.start()
+    eventually(60, lambda: require((count := sum(map(home.has, sent))) == 3, f"Synapse has {count} of her 3 names"))
+
+
+def reader_s_events_whose_parents_synapse_has_purged_arrive():
+    """The same if she could never speak there, but for the control."""
+    muted_user_s_events_whose_parents_synapse_has_purged_arrive(0 if CONTROL else 50)
 
 
 @must_hold
@@ -99,5 +171,109 @@ def events_whose_parents_a_silent_synapse_has_purged_arrive():
     require(within(60, lambda: not lacking()), f"of {len(sent)} messages, Synapse lacks {lacking()}")
 
 
-run([synapse_s_edit_of_redacted_notification_levels_splits_no_room, our_edit_of_redacted_notification_levels_splits_no_room,
+@set_up()
+def sam_s_room(ada_s_level, *others):
+    """Sam has made it, in version 12. Moderators may change the power levels, and only admins may notify the room."""
+    sam, ada = sam_and_ada(*others)
+    ada.join(room := sam.create(room_version="12"), sam.server)
+    levels = sam.ok_in(room, "GET", f"state/{LEVELS}/") | {"users": {ada.id: ada_s_level}, "notifications": {"room": 100}}
+    levels["events"][LEVELS] = 50
+    ada.await_event(room, event := sam.put(room, LEVELS, levels))
+    return sam, ada, room, event
+
+
+@must_hold
+def renewal_of_notification_levels_splits_no_room():
+    """Sam redacts the power levels, and nobody changes them. Then Ada, a moderator, speaks. In the control nothing is redacted."""
+    sam, ada, room, levels = sam_s_room(50)
+    with set_up():
+        CONTROL or ada.await_event(room, sam.redact(room, levels))
+        time.sleep(3)
+    said = ada.say(room)
+    require(within(30, lambda: sam.sees(room, said)),
+            f"Synapse rejects {sam.server.rows('select type, reason from events join rejections using (event_id)')}")
+
+
+@must_hold
+def renewal_by_the_highest_user_below_a_lost_level_splits_no_room():
+    """In version 10, nobody outranks Ada, and invites take a level above hers. Sam redacts the power levels, but not in the control."""
+    with set_up():
+        sam, ada = sam_and_ada()
+        sam.join(room := ada.create(room_version="10"), ada.server)
+        levels = {"users": {ada.id: 50, sam.id: 50}, "invite": 100}
+        sam.await_event(room, event := ada.put(room, LEVELS, levels))
+        CONTROL or ada.await_event(room, sam.redact(room, event))
+        time.sleep(3)
+    sam.await_event(room, ada.say(room))
+
+
+@must_hold
+def renewal_of_levels_undoes_no_change_by_a_creator():
+    """Five times, Sam redacts the power levels and at once changes them. Ada is an admin. In the control nothing is redacted."""
+    sam, ada, room, event = sam_s_room(100)
+    levels, undone = sam.ok_in(room, "GET", f"state/{LEVELS}/"), 0
+    for level in range(1, 6):
+        CONTROL or sam.redact(room, event)
+        levels["users"][GUEST] = level
+        ada.await_event(room, sam.put(room, LEVELS, levels))
+        sam.await_event(room, ada.say(room))
+        found = sam.ok_in(room, "GET", f"state/{LEVELS}/", format="event")
+        event, undone = found["event_id"], undone + (found["content"]["users"].get(GUEST) != level)
+    require(not undone, f"{undone} of his 5 changes got 200, and are undone")
+
+
+@must_hold
+def renewal_of_levels_undoes_no_demotion_by_a_creator():
+    """Sam demotes Tom, whose server is down, as is Ada's. Then Sam's is down, and Tom redacts the power levels that he knows.
+    In the control he does not."""
+    sam, ada, room, event = sam_s_room(100, other := Home("T"))
+    with set_up():
+        (tom := user_of(other, "tom")).join(room, sam.server)
+        ada.await_event(room, tom.say(room))
+        levels = sam.ok_in(room, "GET", f"state/{LEVELS}/")
+        levels["users"][tom.id] = 50
+        tom.await_event(room, event := sam.put(room, LEVELS, levels))
+        ada.await_event(room, event)
+        ada.server.kill()
+        other.stop()
+        del levels["users"][tom.id]
+        demotion = sam.put(room, LEVELS, levels)
+        sam.server.stop()
+        start_together(other, ada.server)
+        CONTROL or ada.await_event(room, tom.redact(room, event))
+        time.sleep(3)
+        sam.server.start()
+        ada.await_event(room, sam.say(room)), ada.await_event(room, demotion), sam.await_event(room, ada.say(room))
+
+    def check():
+        found = [it.ok_in(room, "GET", f"state/{LEVELS}/")["users"].get(tom.id, 0) for it in (sam, ada)]
+        require(found == [0, 0], f"Tom's level is {found[0]} on Synapse, and {found[1]} here")
+    throughout(5, check)
+
+
+@must_hold
+def reader_s_leave_whose_parents_synapse_has_purged_arrives():
+    """In a room in which only moderators may speak, Ada leaves while Synapse is down. While her server is down, Synapse goes on and
+    purges. In the control everybody may speak."""
+    with set_up():
+        sam, ada = sam_and_ada()
+        room = sam.create(power_level_content_override={"events_default": 0 if CONTROL else 50})
+        ada.join(room, home := sam.server)
+        ada.await_event(room, sam.say(room))
+        home.stop()
+        ada.leave(room)
+        ada.server.kill(), home.start()
+        for number in range(20):
+            sam.put(room, "org.example.entry", {}, str(number))
+        home.purge(room, sam.say(room))
+        home.stop(), home.start(), ada.server.start()
+    eventually(60, lambda: require(sam.membership(room, ada) == "leave", "Synapse still has her joined"))
+
+
+run([renewal_of_notification_levels_splits_no_room, renewal_of_levels_undoes_no_change_by_a_creator,
+     renewal_of_levels_undoes_no_demotion_by_a_creator, reader_s_leave_whose_parents_synapse_has_purged_arrives,
+     renewal_by_the_highest_user_below_a_lost_level_splits_no_room, reader_s_events_whose_parents_synapse_has_purged_arrive,
+     synapse_s_edit_of_redacted_notification_levels_splits_no_room, our_edit_of_redacted_notification_levels_splits_no_room,
+     edit_of_redacted_notification_levels_during_an_outage_splits_no_room, member_sends_redacted_power_levels_again,
+     muted_user_s_events_whose_parents_synapse_has_purged_arrive,
      last_user_s_events_whose_parents_synapse_has_purged_arrive, events_whose_parents_a_silent_synapse_has_purged_arrive], seconds=240)

@@ -293,7 +293,7 @@ async fn keep_renewing_levels(matrix: Matrix, room: RoomHandle) {
         while had_followers || matrix.outbox.has_senders(&room) {
             let _ = idle(summary.wait_for(|it| it.standing.is_serving())).await;
             while commits.try_next().is_some() {}
-            let renewal = matrix.author.renew_redacted_levels(&room).await;
+            let renewal = matrix.author.mend_redacted_levels(&room).await;
             let Some(pause) = renewal.err().and_then(|it| it.retry_after()) else { break };
             sleep(pause).await;
         }

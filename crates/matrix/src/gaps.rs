@@ -13,7 +13,7 @@ use roomstate_room::Inserted;
 use tokio::time::Instant;
 
 use super::backfill::{Backfill, ancestry};
-use super::{Matrix, RemoteHistory, hidden_demotions};
+use super::{Matrix, RemoteHistory, hidden_demotions, purges};
 
 /// Held while a room's long gap is being filled.
 #[derive(Default)]
@@ -51,6 +51,7 @@ pub async fn fetch_missing(
     }
     let is_new = |it| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
     if !outcomes.iter().flatten().any(|saved| is_new(saved.inserted)) {
+        room.spawn(purges::look(matrix.clone(), room.clone(), holder.clone()));
         room.spawn(hidden_demotions::fetch(matrix.clone(), room.clone(), holder.clone()));
     }
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));

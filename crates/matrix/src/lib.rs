@@ -25,6 +25,7 @@ mod membership;
 mod newcomers;
 mod outbox;
 mod plain_join;
+mod purges;
 mod refetch;
 mod relay;
 mod remote_history;

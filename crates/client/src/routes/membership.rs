@@ -91,6 +91,7 @@ pub(super) async fn leave(
     request: leave_room::v3::Request,
 ) -> Answer {
     let room_id = RoomId::from(request.room_id.as_str());
+    let has_reason = request.reason.is_some();
     let draft = member_draft(&api, [&user, &user], json!({"membership": "leave"}), request.reason);
     let draft = Draft { condition: Condition::Leave, ..draft };
     let try_leave = async |is_decline| {
@@ -99,7 +100,9 @@ pub(super) async fn leave(
         match api.host.leave(room_id.clone(), draft.clone(), is_decline).await {
             Err(error)
                 if error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
-                    || error.status == StatusCode::INTERNAL_SERVER_ERROR =>
+                    || error.status == StatusCode::INTERNAL_SERVER_ERROR
+                    // The user can leave without that reason.
+                    || has_reason && error.has("org.roomstate.policy_server") =>
             {
                 Err(error)
             }

@@ -492,8 +492,13 @@ impl Joins {
             errors::blocking_job(move || rooms.discard(&room_id)).await?;
         }
         self.clear(room_id, Successor::None).await?;
-        if let Some(Ok((_, create))) = join.as_ref().and_then(|it| it.read(SavedJoin::events)) {
+        if let Some(Ok((event, create))) = join.as_ref().and_then(|it| it.read(SavedJoin::events)) {
             self.members.erase_own_events(&create).await?;
+            if let Some(room) = self.rooms.get(room_id) {
+                // A room that cannot be read must not keep its join from being forgotten.
+                let note = move |room: &mut LiveRoom| room.note_forgotten_join(&event);
+                let _ = room.run_admitted(Priority::Live, note).await;
+            }
         }
         let key = room_id.to_owned();
         let delete = move |records: &mut _| {

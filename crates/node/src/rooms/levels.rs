@@ -166,6 +166,18 @@ impl<Content: Readable> Levels<'_, Content> {
     }
 }
 
+impl Levels<'_> {
+    /// Whether a user may set what a redaction takes from these levels. Synapse judges that as a change.
+    pub fn lets_restore(&self, user: &str) -> bool {
+        let (content, version) = (self.levels.map_or("{}", Pdu::content), self.create.version());
+        let notifications = json::get(content, "notifications").filter(|it| it.starts_with('{'));
+        let lost = notifications.into_iter().flat_map(json::members).map(|it| it.1);
+        let lost =
+            lost.chain(json::get(content, "invite").filter(|_| !version.updated_redaction()));
+        lost.filter_map(|it| Power::read(it, version)).all(|level| self.has(user, level))
+    }
+}
+
 /// How far a user's redactions reach under the power levels that an event cites.
 pub(super) fn cited_reach(
     room: &mut Room<Database>,

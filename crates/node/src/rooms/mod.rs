@@ -27,6 +27,7 @@ mod own_place;
 mod preload;
 mod present;
 mod published;
+mod purges;
 mod redaction_limits;
 mod redactions;
 mod resuming;
@@ -83,7 +84,9 @@ pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::noting_residents::{is_resident, note_residents, renew_residents};
-pub use self::outdated::{Act, Sign, may_hide_demotion, note_sign, require_current};
+pub use self::outdated::{
+    Act, Sign, may_have_purged, may_hide_demotion, note_sign, require_current,
+};
 pub(crate) use self::outdated::{last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{
@@ -98,6 +101,7 @@ pub use self::present::{
     Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry, acl_allows,
 };
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
+pub use self::purges::{has_purged, note_purge};
 pub(crate) use self::stuck::Lacked;
 pub use self::stuck::{is_stuck, require_not_stuck};
 pub(crate) use self::template_jobs::Applicants;

@@ -1,4 +1,4 @@
-//! What a server may not do while it knows that its present is old. These are rules 12 to 15 of
+//! What a server may not do while it knows that its present is old. These are rules 12 to 16 of
 //! `docs/protocol/caught-up.md`.
 //!
 //! An event on old parents makes every other server merge, which can lift a ban that has come since.
@@ -18,6 +18,7 @@ use super::levels::Levels;
 use super::live::door::{is_in_room, is_removed_behind_gap};
 use super::live::untaken::MAX_NAMED;
 use super::membership::membership_of;
+use super::purges::{self, note_purge};
 use super::stuck::{is_asking, is_stuck, is_unresolved};
 use crate::{Draft, JobError};
 
@@ -66,6 +67,8 @@ enum Doubt {
     ChosenIsAhead,
     /// A server is ahead, and a demotion waits that its signer has the power for.
     DemotionWaits,
+    /// A server that could sign one is ahead, and has purged the events on which we would build.
+    ParentsPurged,
     /// All our users are refused by a server that is chosen, or that could have shut us out.
     Refused,
     Stuck,
@@ -81,8 +84,10 @@ impl Act<'_> {
         use Doubt::*;
         match self {
             Self::OfferParents => &[DemotionWaits],
-            Self::SaveOwn(_) | Self::TakeFromMember(_) => &[ChosenIsAhead, DemotionWaits],
-            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, Refused],
+            Self::SaveOwn(_) | Self::TakeFromMember(_) => {
+                &[ChosenIsAhead, DemotionWaits, ParentsPurged]
+            }
+            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, ParentsPurged, Refused],
             Self::VouchFor(_) => &[
                 RemovalWaits,
                 ChosenIsAhead,
@@ -131,14 +136,31 @@ pub fn may_hide_demotion(
     room: &mut LiveRoom,
     server: &ServerName,
 ) -> Result<Option<EventId>, JobError> {
+    let Some(newest) = beyond_gap_of_demoting(room, server)? else { return Ok(None) };
+    Ok(demotions::may_be_uncited(room)?.then_some(newest))
+}
+
+/// The newest waiting event that a server has shown, if its purge would stop our sends. The operator who has withdrawn
+/// a source's word knows of the gap.
+pub fn may_have_purged(
+    room: &mut LiveRoom,
+    server: &ServerName,
+) -> Result<Option<EventId>, JobError> {
+    let newest = beyond_gap_of_demoting(room, server)?;
+    Ok(newest.filter(|_| room.present().withdrawn_heads().is_empty()))
+}
+
+fn beyond_gap_of_demoting(
+    room: &mut LiveRoom,
+    server: &ServerName,
+) -> Result<Option<EventId>, JobError> {
     let ids = leads(room).into_iter().filter(|it| it.0 == *server).flat_map(|it| it.1.ids);
     let newest = ids.rev().find(|id| room.is_waiting(id));
-    let is_worth_it = newest.is_some()
+    let counts = newest.is_some()
         && room.require_serving().is_ok()
         && !is_chosen(room, server)
-        && demotions::may_be_uncited(room)?
         && demoting_servers(room)?.contains(server);
-    Ok(newest.filter(|_| is_worth_it))
+    Ok(newest.filter(|_| counts))
 }
 
 /// Records what a server has shown.
@@ -196,7 +218,9 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     if has_place {
         room.context.hearings.with_leads(room.room_id(), |it| it.insert(server.clone(), lead));
     }
-    leads(room);
+    if leads(room).iter().all(|it| it.0 != *server) {
+        note_purge(room, server, None)?;
+    }
     Ok(())
 }
 
@@ -249,6 +273,21 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                  `assume.from`, remove or demote that user, or run `roomstate accept-loss`. A leave can go `via` it"
             )
         }),
+        Doubt::ParentsPurged => match act {
+            Act::Send(draft) | Act::SaveOwn(draft) | Act::TakeFromMember(draft) => {
+                let stops = |room: &mut LiveRoom, it: &ServerName, lead: &Lead| {
+                    Ok(is_ahead(lead, now().time) && purges::stops(room, it, draft)?)
+                };
+                server_with(room, stops)?.map(|server| {
+                    format!(
+                        "{server} has purged the events that this server has of that room, and would drop a new one. \
+                         Name a server in `assume.from`, remove or demote that one's administrators, or run \
+                         `roomstate accept-loss`. A leave can go `via` it"
+                    )
+                })
+            }
+            Act::OfferParents | Act::VouchFor(_) => None,
+        },
         Doubt::Refused => server_with(room, is_refusing)?.map(|server| {
             format!(
                 "{server} says that this server is not in that room: \

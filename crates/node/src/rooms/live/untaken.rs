@@ -14,7 +14,7 @@ use roomstate_store::Database;
 use super::LiveRoom;
 use super::door::{dismiss_waiting_removals, join_contacts};
 use crate::JobError;
-use crate::rooms::Context;
+use crate::rooms::{Context, purges};
 
 /// By server, some events of its log that could not be taken.
 const GAPS_TABLE: &str = "gaps";
@@ -216,6 +216,7 @@ impl LiveRoom {
     /// operator has accepted their loss. That is no evidence of having caught up.
     pub fn dismiss_doubts(&mut self) -> Result<(), JobError> {
         dismiss_waiting_removals(self)?;
+        purges::dismiss(self)?;
         for id in Vec::from_iter(self.waiting()) {
             let sender = self.held(&id)?.sender().into();
             self.untaken.dismissed_senders.insert(sender);
