@@ -6,7 +6,7 @@
 
 **Cause.** An inviter that refuses must not keep a user invited, so every refusal of a decline was swallowed.
 
-**Fix.** The policy server's refusal of a decline with a reason is passed on. Without a reason the invite is still hidden whatever the answer, so that nobody is kept invited.
+**Fix.** The policy server's refusal of a decline with a reason is passed on, and so is a reason that is too long. Without a reason the invite is still hidden whatever the answer, so that nobody is kept invited.
 
 **Test.** The scenario `decline-whose-reason-is-spam-is-refused-or-made`.
 

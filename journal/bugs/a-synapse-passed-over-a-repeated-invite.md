@@ -11,3 +11,8 @@
 **Test.** The scenario `second-invite-reaches-a-synapse-user`.
 
 **Cost.** Each repeat to such a server adds an event, also if it is only a retry. A retry under a `txn_id` does not.
+
+## A retry is no repeat
+
+A model that tested this fix had an invite refused for want of a copy. Its retry passed for a repeat, and made a second event. A request that continues with a refused one's event is now left alone:
+`retried-invite-of-a-synapse-user-makes-no-second-event`.

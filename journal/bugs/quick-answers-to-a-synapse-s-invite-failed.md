@@ -11,3 +11,8 @@
 **Test.** The scenarios `quick-decline-of-a-synapse-s-invite-is-made` and `member-s-user-accepts-a-synapse-s-invite-at-once`.
 
 **Cost.** A refused decline is offered about ten more times. A junk invite turns a member's 403 into 503 for those 30 seconds.
+
+## A signature that is slow on its way back
+
+A model that tested the connectors delayed the invited server's answer by seven seconds. A resident waited two, and then passed on the inviter's 403. Like a member, it now says 503 while the invite is young:
+`resident-s-user-accepts-an-invite-whose-signature-is-slow`. A true refusal thus comes up to 30 seconds late.

@@ -40,6 +40,7 @@ def require_leave(person, room):
     require(reply.status == 200 and not is_listed(person, room), f"her leave gets {reply}, and joined_rooms has the room: {is_listed(person, room)}")
 
 
+@must_hold
 def returning_user_can_leave_a_room_whose_history_is_purged():
     """Ada has been in the room before. She joins again, and leaves. Her server then restarts. In the control nothing is purged."""
     with set_up():

@@ -13,7 +13,7 @@ use roomstate_room::Inserted;
 use tokio::time::Instant;
 
 use super::backfill::{Backfill, ancestry};
-use super::{Matrix, RemoteHistory, hidden_demotions, purges};
+use super::{Matrix, RemoteHistory, hidden_demotions};
 
 /// Held while a room's long gap is being filled.
 #[derive(Default)]
@@ -36,7 +36,7 @@ pub async fn fetch_with_ancestors(
 }
 
 /// Fetches and saves events with some of their ancestors.
-pub async fn fetch_missing(
+pub(crate) async fn fetch_missing(
     matrix: Matrix,
     room: RoomHandle,
     holder: ServerName,
@@ -49,9 +49,7 @@ pub async fn fetch_missing(
     if !redacted.is_empty() {
         fetch_whole(&matrix, &room, &holder, redacted).await;
     }
-    let is_new = |it| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
-    if !outcomes.iter().flatten().any(|saved| is_new(saved.inserted)) {
-        room.spawn(purges::look(matrix.clone(), room.clone(), holder.clone()));
+    if is_nothing_new(&outcomes) {
         room.spawn(hidden_demotions::fetch(matrix.clone(), room.clone(), holder.clone()));
     }
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
@@ -59,6 +57,11 @@ pub async fn fetch_missing(
         room.spawn(bridge(matrix, room.clone(), holder));
     }
     outcomes
+}
+
+pub(super) fn is_nothing_new(outcomes: &Outcomes) -> bool {
+    let is_new = |it| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
+    !outcomes.iter().flatten().any(|saved| is_new(saved.inserted))
 }
 
 /// Takes missing events that came `redacted`, and count only whole, from the state before a child.

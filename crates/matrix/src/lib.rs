@@ -59,7 +59,7 @@ use serde_json::{Value, json};
 pub use self::assuming::{has_undelivered_setting, stranded_beside};
 pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
-pub use self::gaps::{fetch_missing, fetch_with_ancestors};
+pub use self::gaps::fetch_with_ancestors;
 pub use self::handshake::{change_through, takers_of_leave};
 pub use self::invites::sending::may_be_passed_over;
 pub use self::invites::standing::{InvitersAhead, has_ended_at, inviters_ahead, is_invite_unfed};
@@ -67,6 +67,7 @@ pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
 pub use self::outbox::queue::{owed_to_followers, prepare_for_withdrawal, undelivered};
 pub use self::outbox::until_sent;
+pub use self::purges::fetch_missing;
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
 pub use roomstate_node::join::resident::Change;
@@ -211,6 +212,11 @@ impl Matrix {
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         self.invites.inviters(room_id, user)
+    }
+
+    /// Whether one of those may have yet to put its invite into the room, so that its refusal is not final.
+    pub fn has_young_invite(&self, room_id: &RoomId, user: &str) -> bool {
+        self.invites.of(room_id, user).iter().any(Invite::is_young)
     }
 
     /// The servers that a user's invites to a room name as its creators.

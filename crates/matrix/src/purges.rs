@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::ClientError;
-use roomstate_node::rooms::{has_purged, may_have_purged, note_purge};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_node::rooms::may_have_purged;
+use roomstate_node::{JobError, LiveRoom, Outcomes, Priority, RoomHandle};
 use roomstate_protocol::Timers;
 use roomstate_room::Position;
 use tokio::sync::Mutex;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::outbox::queue::unshown;
 use crate::remote_state::{REST_FACTOR, is_passing};
-use crate::{Matrix, RemoteHistory};
+use crate::{Matrix, RemoteHistory, gaps};
 
 /// Each is locked while its server is asked, and for the rest after that.
 #[derive(Default)]
@@ -31,14 +31,28 @@ struct Question {
     was_purged: bool,
 }
 
+/// Fetches and saves events with some of their ancestors. If nothing new comes, the holder may have purged them.
+pub async fn fetch_missing(
+    matrix: Matrix,
+    room: RoomHandle,
+    holder: ServerName,
+    ids: Vec<EventId>,
+) -> Outcomes {
+    let outcomes = gaps::fetch_missing(matrix.clone(), room.clone(), holder.clone(), ids).await;
+    if gaps::is_nothing_new(&outcomes) {
+        room.spawn(look(matrix, room.clone(), holder));
+    }
+    outcomes
+}
+
 /// Asks the holder, if its answer counts and it has not just been asked.
-pub(super) async fn look(matrix: Matrix, room: RoomHandle, holder: ServerName) {
+async fn look(matrix: Matrix, room: RoomHandle, holder: ServerName) {
     let name = holder.clone();
     let choose = move |room: &mut LiveRoom| {
         let Some(beyond) = may_have_purged(room, &name)? else { return Ok(None) };
         let look = room.slot::<Looks>().0.0.entry(name.clone()).or_default().clone();
         let Ok(turn) = look.try_lock_owned() else { return Ok(None) };
-        let (ours, was_purged) = (newest_had_by(room, &name)?, has_purged(room, &name)?);
+        let (ours, was_purged) = (newest_had_by(room, &name)?, room.has_purged_gap(&name));
         Ok(Some((Question { beyond, ours, was_purged }, turn)))
     };
     let Ok(Some((question, _turn))) = room.run(Priority::Live, choose).await else { return };
@@ -48,7 +62,7 @@ pub(super) async fn look(matrix: Matrix, room: RoomHandle, holder: ServerName) {
     let mut pause = REST_FACTOR * began.elapsed();
     if !answer.as_ref().is_err_and(is_passing) {
         let beyond = answer.unwrap_or(false).then_some(question.beyond);
-        let note = move |room: &mut LiveRoom| note_purge(room, &holder, beyond);
+        let note = move |room: &mut LiveRoom| room.note_purge(&holder, beyond);
         let _ = room.run_admitted(Priority::Live, note).await;
         pause = pause.max(*Timers::DEFAULT.sync.whole_copies.start());
     }

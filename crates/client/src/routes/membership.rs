@@ -102,7 +102,7 @@ pub(super) async fn leave(
                 if error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
                     || error.status == StatusCode::INTERNAL_SERVER_ERROR
                     // The user can leave without that reason.
-                    || has_reason && error.has("org.roomstate.policy_server") =>
+                    || has_reason && is_refused_here(&error) =>
             {
                 Err(error)
             }
@@ -135,6 +135,11 @@ pub(super) async fn leave(
         _ => left?,
     }
     done()
+}
+
+/// Whether an event's content has kept this server from making it.
+fn is_refused_here(error: &MatrixError) -> bool {
+    error.has("org.roomstate.policy_server") || error.status == StatusCode::PAYLOAD_TOO_LARGE
 }
 
 pub(super) async fn invite(

@@ -8,8 +8,9 @@ use roomstate_node::renewal::renew_before_merge;
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 
+use crate::gaps::fetch_missing;
 use crate::roster::LOOK_BACK;
-use crate::{Matrix, RemoteHistory, fetch_missing};
+use crate::{Matrix, RemoteHistory};
 
 /// The events that such dummy events have cited since the room was loaded.
 #[derive(Default)]

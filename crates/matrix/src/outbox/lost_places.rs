@@ -13,9 +13,10 @@ use roomstate_room::Position;
 use super::checking::finding_in;
 use super::owed::Finding;
 use super::send_transaction;
+use crate::RemoteHistory;
+use crate::gaps::fetch_missing;
 use crate::remote_state::is_passing;
 use crate::roster::{Follower, LOOK_BACK, Share, note_taken, roster, store_follower};
-use crate::{RemoteHistory, fetch_missing};
 
 /// The position of this server's first event, or how far the log has none.
 #[derive(Default)]

@@ -187,6 +187,11 @@ impl Author {
             }
             Err(cause) => {
                 attempt.leave(event.id());
+                if membership_of(&event).is_some() {
+                    let noted =
+                        self.rooms.context().refusals.take(Some(retries::digest(&event.id())));
+                    noted.leave(event.id());
+                }
                 Err(AuthorError::EventLeft { cause, event_id: event.id() })
             }
         }
@@ -339,6 +344,12 @@ impl Author {
         self.run_signing(room, (priority, false), Need::Required, save).await
     }
 
+    /// Whether the last request for a membership was refused after it had made this event. It says so once.
+    pub fn take_refusal_of(&self, id: EventId) -> bool {
+        let mut attempt = self.rooms.context().refusals.take(Some(retries::digest(&id)));
+        attempt.left.take().is_some()
+    }
+
     /// Once an event has its copies, it tells a retry by itself.
     fn discard_plan_of(&self, event: &Pdu, transaction: Option<Transaction>) {
         if let Some(transaction) = transaction.filter(|_| self.may_plan(event.event_type())) {
@@ -466,7 +477,13 @@ pub fn already_sent(
 ) -> Result<Option<Pdu>, JobError> {
     let (Some(state_key), None) = (&draft.state_key, transaction) else { return Ok(None) };
     room.require_serving()?;
-    require_current(room, Act::Send(draft))?;
+    // A server that has left need not know what has happened since, to say that its user is out.
+    let is_out = draft.condition == Condition::Leave
+        && !remaining_without_us(room)?.is_empty()
+        && !room.has_waiting_join_of(&draft.sender, None)?;
+    if !is_out {
+        require_current(room, Act::Send(draft))?;
+    }
     // The entry is another user's, and may be large.
     if matches!(draft.condition, Condition::Renews { stands: true, .. }) {
         return Ok(None);

@@ -27,7 +27,6 @@ mod own_place;
 mod preload;
 mod present;
 mod published;
-mod purges;
 mod redaction_limits;
 mod redactions;
 mod resuming;
@@ -101,7 +100,6 @@ pub use self::present::{
     Access, Condition, Draft, Joiner, Present, StateReset, UndoneEntry, acl_allows,
 };
 pub(crate) use self::published::{Published, kept_statements, note_question, note_template};
-pub use self::purges::{has_purged, note_purge};
 pub(crate) use self::stuck::Lacked;
 pub use self::stuck::{is_stuck, require_not_stuck};
 pub(crate) use self::template_jobs::Applicants;

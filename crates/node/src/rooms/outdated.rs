@@ -18,7 +18,6 @@ use super::levels::Levels;
 use super::live::door::{is_in_room, is_removed_behind_gap};
 use super::live::untaken::MAX_NAMED;
 use super::membership::membership_of;
-use super::purges::{self, note_purge};
 use super::stuck::{is_asking, is_stuck, is_unresolved};
 use crate::{Draft, JobError};
 
@@ -219,7 +218,7 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
         room.context.hearings.with_leads(room.room_id(), |it| it.insert(server.clone(), lead));
     }
     if leads(room).iter().all(|it| it.0 != *server) {
-        note_purge(room, server, None)?;
+        room.note_purge(server, None)?;
     }
     Ok(())
 }
@@ -276,7 +275,7 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
         Doubt::ParentsPurged => match act {
             Act::Send(draft) | Act::SaveOwn(draft) | Act::TakeFromMember(draft) => {
                 let stops = |room: &mut LiveRoom, it: &ServerName, lead: &Lead| {
-                    Ok(is_ahead(lead, now().time) && purges::stops(room, it, draft)?)
+                    Ok(is_ahead(lead, now().time) && is_stopped_by_purge(room, it, draft)?)
                 };
                 server_with(room, stops)?.map(|server| {
                     format!(
@@ -323,6 +322,25 @@ fn waiting_demotion(
         }
     }
     Ok(signers.pop_first().map(|signer| (server, signer)))
+}
+
+/// Any server can say that it has purged our present. That counts only from one whose user could stop our sends anyway,
+/// and cannot keep that user from losing its power.
+fn is_stopped_by_purge(
+    room: &mut LiveRoom,
+    server: &ServerName,
+    draft: &Draft,
+) -> Result<bool, JobError> {
+    if !room.has_purged_gap(server) || room.untaken.dismissed_purgers.contains(server) {
+        return Ok(false);
+    }
+    let users = demotions::demoters_of(room, server)?;
+    for user in &users {
+        if demotions::is_aimed_at(room, draft, user)? {
+            return Ok(false);
+        }
+    }
+    Ok(!users.is_empty())
 }
 
 fn is_gap(lead: &Lead) -> bool {

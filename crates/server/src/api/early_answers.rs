@@ -49,8 +49,14 @@ pub(super) async fn join<F: Future<Output = Outcome>>(
     } else if txn_id.is_some() {
         return Err(errors::unavailable(NOT_YET));
     }
+    let was_young = matrix.has_young_invite(room_id, user);
     let (event, _) =
-        change_through(matrix, &via, room_id, user, Change::Join, &content, None).await?;
+        match change_through(matrix, &via, room_id, user, Change::Join, &content, None).await {
+            Err(refusal) if was_young && refusal.status == 403 => {
+                return Err(errors::unavailable(NOT_YET));
+            }
+            joined => joined?,
+        };
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
     let copies = copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     let id = event.id();

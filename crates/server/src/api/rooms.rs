@@ -342,6 +342,7 @@ pub(super) async fn send_event(
         let sent = match send().await {
             Ok((event, ..))
                 if txn_id.is_none()
+                    && !server.author().take_refusal_of(event.id())
                     && roomstate_matrix::may_be_passed_over(
                         &server.matrix,
                         &draft,
