@@ -956,3 +956,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A snapshot from amid a change of key destroyed a later key](bugs/a-snapshot-from-amid-a-change-of-key-destroyed-the-next.md).
 - [The folder of a rehearsal passed for current](bugs/a-rehearsal-s-folder-passed-for-current.md).
 - [An owed decline left a join that a restore had forgotten](bugs/an-owed-decline-left-a-forgotten-join.md).
+- [Imports judged obeyed redactions anew, and showed the words again](bugs/imports-judged-obeyed-redactions-anew.md).
+- [Three more unforced deletions destroyed an event's last copy](bugs/three-more-deletions-destroyed-the-last-copy.md).
+- [A moved folder and its original forgot each other](bugs/a-moved-folder-and-its-original-forgot-each-other.md).
+- [A join never ended a replica's second deletion from before an upgrade](bugs/a-join-ended-no-second-deletion-from-before-an-upgrade.md).
+- [A stranger gets the power that was given to a lost account's name](bugs/a-stranger-gets-a-lost-name-s-power.md).

@@ -8,6 +8,6 @@
 
 **Fix.** Each pass ends by having the newest renewed entry saved elsewhere, as a send would. Until then the renewal stays stored, and the answer says `unfinished`.
 
-**Test.** The scenario `renewal-of-a-stand-in-needs-a-second-disk`. The case with replicas has no test of its own.
+**Test.** The scenario `renewal-of-a-stand-in-needs-a-second-disk`. A model that tested the replicas found the same on a member, whose outbox passed for renewed: `member-calls-no-renewal-finished-that-nobody-has`. A resident with replicas has no test of its own.
 
 **Cost.** One more request for each renewal. Without replicas, an unfinished renewal still goes with its disk.

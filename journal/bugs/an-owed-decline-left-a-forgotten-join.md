@@ -14,3 +14,8 @@ To end any join that the server does not know would have needed no clock. But a 
 **Test.** The scenario `owed-decline-ends-a-join-that-a-restore-has-forgotten`. `restored-decline-spares-a-later-join` guards the fix.
 
 **Cost.** A few more requests for a decline whose invite has ended.
+
+## A join that the room's copy shows
+
+A model that tested the connectors found that an owed leave was dropped once another user's join had brought the room, with the very join that it was to end. That join no longer stops it.
+A request to join can be answered by such an old join, so it drops the user's owed declines. The scenario is `owed-leave-is-made-although-another-user-has-joined`.

@@ -55,6 +55,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let imported = args.files.import_into(log, event_keys.clone())?;
         unresolved = imported.unresolved_len();
         let mut room = imported.room.context("the file has no create event under a known key")?;
+        roomstate_node::rooms::imported_redactions::obey_marks(&mut room, imported.marks)?;
         if let Some((create, notarised)) = &mut documents {
             ensure!(*create == room.create_id(), "the documents are of another room");
             roomstate_node::keys::save_documents(room.log_mut(), notarised)?;

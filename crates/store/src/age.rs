@@ -1,14 +1,14 @@
 //! Whether a data folder is the one that its server last had. Any sign of another life is a loss.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use roomstate_event::RoomId;
 
 use crate::commit_count::CommitCount;
 use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_failing, unless_gone};
-use crate::folder::{have_one_key, successor_of};
+use crate::folder::{SUCCESSOR_NOTE, have_one_key, replace, successor_of};
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
 use crate::{Cause, Database, Folder, RoomFiles, copied, format, signposts};
 
@@ -79,7 +79,7 @@ pub(crate) fn check(
         record_loss(folder, records, age)?;
     }
     if matches!(age, Age::Old | Age::Replaced | Age::Moved) {
-        let earlier = if signs.is_new { outdate_earlier_folders(folder)? } else { 0 };
+        let earlier = if signs.is_new { outdate_earlier_folders(folder, records)? } else { 0 };
         records.commit_after(count.noted().max(earlier))?;
         unless_gone(folder.remove_age_notes_of_rooms())?;
     }
@@ -92,11 +92,17 @@ pub(crate) fn check(
 
 /// Makes the folders old from which rooms have moved here, and returns the highest of their ages.
 /// Twins never hold the same room.
-fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
+fn outdate_earlier_folders(folder: &Folder, records: &mut Database) -> io::Result<u64> {
     let (rooms, mut highest) = (folder.room_files("db")?, 0);
     let mut elsewhere = folder.of_other_folders(signposts::all());
     elsewhere.retain(|(notes, _)| folder.notes().is_some_and(|own| have_one_key(own, notes)));
     let others = [folder.other_notes(), elsewhere].concat();
+    let mut running = others.iter().filter(|(_, is_running)| *is_running);
+    let with_commits =
+        |(notes, _): &(PathBuf, _)| Some((notes.clone(), commits_in_our_rooms(folder, notes)?));
+    if let Some(original) = running.find_map(with_commits) {
+        format::set_running_copy(records, Some(original))?;
+    }
     for (notes, _) in others.iter().filter(|(_, is_running)| !is_running) {
         let counts =
             rooms.iter().filter_map(|it| Some(CommitCount::path(&notes.join(it.file_name()?))));
@@ -106,6 +112,13 @@ fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
         }
         let outdated = later_than(notes).and_then(|age| {
             note(notes, age)?;
+            // If the operator goes back, that folder then makes this one old.
+            if let Some(own) = folder.notes() {
+                unless_failing(
+                    notes,
+                    replace(&notes.join(SUCCESSOR_NOTE), own.to_string_lossy().as_bytes()),
+                );
+            }
             // The imported files count from the beginning, so these would outrank our notes.
             moved.iter().try_for_each(|it| remove_if_there(it)).map(|()| age)
         });
@@ -115,6 +128,21 @@ fn outdate_earlier_folders(folder: &Folder) -> io::Result<u64> {
         });
     }
     Ok(highest)
+}
+
+/// The commits that some notes have seen, of their server and of the rooms that this folder holds too. Twins have no such room.
+pub(crate) fn commits_in_our_rooms(folder: &Folder, notes: &Path) -> Option<u64> {
+    let add_up = || {
+        let rooms = folder.room_files("db")?.into_iter();
+        let mut files = Vec::from_iter(rooms.filter_map(|it| Some(notes.join(it.file_name()?))));
+        files.retain(|it| CommitCount::path(it).exists());
+        if files.is_empty() {
+            return Ok(None);
+        }
+        files.push(notes.join("server.db"));
+        files.iter().map(|it| CommitCount::recorded_of(it)).sum::<io::Result<u64>>().map(Some)
+    };
+    unless_failing(notes, add_up()).flatten()
 }
 
 /// An age that the folder with these notes has not reached.

@@ -180,6 +180,18 @@ pub fn last_version(records: &mut Database) -> io::Result<u64> {
     counter(records, LAST_VERSION)
 }
 
+/// The highest version among a replica's rows of a table whose keys begin with `prefix`.
+pub(crate) fn highest_version(
+    records: &mut Database,
+    owner: &str,
+    table: &str,
+    prefix: &[u8],
+) -> io::Result<Option<u64>> {
+    let start = Row { owner: Some(owner.into()), ..Row::own(table, prefix) }.name();
+    let rows = stamped_rows(records, REPLICAS_TABLE)?.into_iter();
+    Ok(rows.filter(|it| it.name().starts_with(&start)).map(|it| it.version).max())
+}
+
 /// The servers whose rows are kept here. One that is taken off the list of replicas stays among them.
 pub fn owners(records: &mut Database) -> io::Result<BTreeSet<String>> {
     Ok(stamped_rows(records, REPLICAS_TABLE)?.into_iter().filter_map(|it| it.owner).collect())

@@ -34,7 +34,7 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
     let mut copies = notes_of_copies(own, records)?;
     let beside = format::running_copy(records)?.map(|it| it.0);
     let is_unlisted = |it: &PathBuf| {
-        it != own && !copies.contains(it) && commits_in_our_rooms(folder, it).is_some()
+        it != own && !copies.contains(it) && age::commits_in_our_rooms(folder, it).is_some()
     };
     let beside = beside.filter(is_unlisted);
     copies.extend(beside);
@@ -54,7 +54,8 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
             signposts::name_successor(notes, own);
         }
     }
-    let with_commits = |notes: PathBuf| commits_in_our_rooms(folder, &notes).map(|it| (notes, it));
+    let with_commits =
+        |notes: PathBuf| age::commits_in_our_rooms(folder, &notes).map(|it| (notes, it));
     // Notes that this very folder has had in another place look as if a copy ran on them.
     let mut others = running.into_iter().filter(|notes| owner_of(notes) != owner_of(own));
     format::set_running_copy(records, others.find_map(with_commits))?;
@@ -72,22 +73,7 @@ pub fn outdate_other_copies(folder: &Folder, records: &mut Database) -> io::Resu
 /// Whether a copy that has served beside this folder has gone on since. Their ages tell nothing, as each has counted by itself.
 pub(crate) fn has_other_gone_on(folder: &Folder, records: &mut Database) -> io::Result<bool> {
     let Some((notes, then)) = format::running_copy(records)? else { return Ok(false) };
-    Ok(commits_in_our_rooms(folder, &notes).is_some_and(|now| now != then))
-}
-
-/// The commits that some notes have seen, of their server and of the rooms that this folder holds too. Twins have no such room.
-fn commits_in_our_rooms(folder: &Folder, notes: &Path) -> Option<u64> {
-    let add_up = || {
-        let rooms = folder.room_files("db")?.into_iter();
-        let mut files = Vec::from_iter(rooms.filter_map(|it| Some(notes.join(it.file_name()?))));
-        files.retain(|it| CommitCount::path(it).exists());
-        if files.is_empty() {
-            return Ok(None);
-        }
-        files.push(notes.join("server.db"));
-        files.iter().map(|it| CommitCount::recorded_of(it)).sum::<io::Result<u64>>().map(Some)
-    };
-    unless_failing(notes, add_up()).flatten()
+    Ok(age::commits_in_our_rooms(folder, &notes).is_some_and(|now| now != then))
 }
 
 /// The notes with which the folder has last served, and those of all that have taken their place or ours.

@@ -53,7 +53,7 @@ pub(crate) fn follow(
 }
 
 /// The version of the last row by which a replica, or else this server, has deleted a room. Every deletion renews the
-/// end of the first mark. Under an earlier version it has not, so our other endings count too.
+/// end of the first mark. Under an earlier version it has not, so the other endings count too.
 fn last_deletion(
     records: &mut Database,
     owner: Option<&str>,
@@ -63,6 +63,10 @@ fn last_deletion(
     let mut last = version_of(records, owner, DELETED_ROOMS, room_id.as_bytes())?;
     for mark in own.iter().chain([&marks::FIRST]) {
         last = last.max(version_of(records, owner, ENDED_MARKS, &marks::key_of(room_id, mark))?);
+    }
+    if let Some(owner) = owner.filter(|_| last.is_some()) {
+        let prefix = [room_id.as_bytes(), &[0]].concat();
+        last = last.max(copied::highest_version(records, owner, ENDED_MARKS, &prefix)?);
     }
     Ok(last)
 }

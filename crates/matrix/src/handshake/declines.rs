@@ -210,9 +210,8 @@ impl Decline {
             return Ok(None);
         }
         Ok(match own_entry(matrix, room_id, user).await? {
-            Some(entry) if self.follows_join(&entry) && !ends.contains(&entry.id()) => None,
+            Some(entry) if ends.contains(&entry.id()) || self.follows_join(&entry) => None,
             Some(entry) if membership_of(&entry).as_deref() == Some("join") => Some(Progress::Over),
-            Some(entry) if ends.contains(&entry.id()) => None,
             _ => Some(Progress::Owed),
         })
     }

@@ -483,7 +483,27 @@ pub(crate) async fn close_deliveries(
 pub(crate) async fn close_answered(matrix: &Matrix, answer: &Pdu) -> Result<(), MatrixError> {
     let mut invites = matrix.invites.of(&answer.room_id().into(), answer.sender());
     invites.retain(|it| it.is_before(answer));
+    if membership_of(answer).as_deref() == Some("join") {
+        drop_owed_declines(matrix, answer).await?;
+    }
     forget(matrix, invites).await
+}
+
+/// A request to join may be answered by the very join that an owed decline is about to end.
+async fn drop_owed_declines(matrix: &Matrix, join: &Pdu) -> Result<(), roomstate_node::JobError> {
+    let subject = (join.room_id().to_owned(), join.sender().to_owned());
+    let dropping = matrix.rooms.context().records.run(move |records| {
+        let mut keys = Vec::new();
+        records.each(copied::OWED_DECLINES, |key, _| {
+            if serde_json::from_slice(key)
+                .is_ok_and(|(room_id, user, _): (_, _, i64)| subject == (room_id, user))
+            {
+                keys.push(key.to_vec());
+            }
+        })?;
+        keys.iter().try_for_each(|key| copied::delete(records, copied::OWED_DECLINES, key))
+    });
+    dropping.await
 }
 
 /// The invites that have not ended. The others are kept, since a resolution may undo a kick or a ban.

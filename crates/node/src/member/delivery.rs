@@ -63,7 +63,7 @@ impl View {
 
 impl Member {
     /// Returns once `threshold` witnesses have saved one of our events.
-    pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
+    pub(crate) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
         let was_outgoing = self.view.borrow().outgoing(id).is_some();
         let mut failure = "the witnesses refuse it for now".to_owned();
         let delivering = async {

@@ -89,6 +89,22 @@ impl Member {
         self.read(|member, database, _| own_copies::read_all(&member.create, database, OWED)).await
     }
 
+    /// Our newest event, unless enough witnesses say now that they have it: one may have lost its disk since.
+    /// A membership that has ended has nobody to ask.
+    pub async fn unsaved_event(&self) -> Result<Option<EventId>, MemberError> {
+        if self.ending().is_some() {
+            return Ok(None);
+        }
+        let member = self.clone();
+        let newest = self.services.context.records.run(move |database| {
+            let Some(id) = own_copies::ids(&member, database)?.pop() else { return Ok(None) };
+            own_copies::get(&member, database, &id)
+        });
+        let Some(newest) = newest.await? else { return Ok(None) };
+        let (id, mut receipts) = (newest.id(), Receipts::new());
+        Ok((!self.offer_together(&[newest], &mut receipts).await?).then_some(id))
+    }
+
     /// Returns once enough witnesses have saved an event, if it is owed.
     pub(super) async fn deliver_if_owed(&self, id: EventId) -> Result<(), MemberError> {
         let owed = self.owed_events().await?;

@@ -244,23 +244,25 @@ impl Renewals {
     }
 
     /// Has another disk save the newest renewed entry under these keys, as for any acknowledged event. An earlier
-    /// pass may have made it, and have failed at that. A member's send has seen to it.
+    /// pass may have made it, and have failed at that.
     async fn save_elsewhere(
         &self,
         view: &RoomView,
         removal: &Pdu,
         keys: Vec<Key>,
     ) -> Result<(), JobError> {
-        if keys.is_empty() || matches!(view, RoomView::Member(_)) {
+        if keys.is_empty() {
             return Ok(());
         }
         let mut entries = view.present_entries(keys).await?;
         entries.retain(|it| it.sender() == removal.sender());
-        match entries.iter().max_by_key(|it| it.depth()) {
-            Some(newest) if self.replicas.save_copies_with_past(newest).await? == 0 => {
-                self.joins.save_as_a_member_would(newest).await
+        let Some(newest) = entries.iter().max_by_key(|it| it.depth()) else { return Ok(()) };
+        match view {
+            RoomView::Member(member) => Ok(member.deliver(&newest.id()).await?),
+            RoomView::Resident(..) if self.replicas.save_copies_with_past(newest).await? > 0 => {
+                Ok(())
             }
-            _ => Ok(()),
+            RoomView::Resident(..) => self.joins.save_as_a_member_would(newest).await,
         }
     }
 

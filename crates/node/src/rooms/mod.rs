@@ -107,7 +107,7 @@ pub use self::template_jobs::{run_unless_stuck, until_current};
 pub use self::unloading::keep_loading;
 pub(crate) use self::unloading::keep_unloading;
 
-pub use self::redactions::leave_behind;
+pub use self::redactions::{imported as imported_redactions, leave_behind};
 pub(crate) use self::redactions::{
     keep_old_transaction, limiting_removals, precede_first_loss, reach_now, reaches_under,
 };

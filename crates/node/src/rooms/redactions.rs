@@ -6,6 +6,7 @@
 //! A room that is catching up judges none, since it may lack the ban of a redaction's sender. Nor
 //! does the order in which it got its events mean anything, for any server can influence that.
 
+pub mod imported;
 mod waiting;
 mod within_gaps;
 
@@ -93,7 +94,8 @@ impl Order {
 /// Judges the redactions that have resolved, which erases the targets of those that are obeyed.
 pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     let is_behind = room.require_serving().is_err();
-    if !is_behind && room.unjudged_redaction().is_some() {
+    let has_new = !is_behind && room.unjudged_redaction().is_some();
+    if has_new {
         let (state, restrictions) =
             (room.present().state()?, room.present().restrictions_for_redactions()?);
         let was_behind = room.slot::<WasBehind>().0.0;
@@ -138,6 +140,9 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
                 room.erase_hidden(target)?;
             }
         }
+    }
+    if has_new {
+        imported::obey_pending(room)?;
     }
     room.slot::<WasBehind>().0.0 = is_behind;
     if !is_behind {

@@ -31,7 +31,7 @@ enum Holders {
     /// Those that were removed, once these other residents have all deleted the room.
     Former(Removals, BTreeSet<ServerName>),
     /// The other servers with a joined user, where no known resident holds the room, as after a move or an import. Most may never
-    /// have held it, so a silent one is taken to have what it has made.
+    /// have held it, so a silent one is taken to have what it has made, if another holds the room or no other is silent.
     Unmet,
     /// The residents and the replicas of a server without a user. It owes them what those replicas have made,
     /// and the events that it has `taken` from members. Residents need show it nothing, so a replica counts that has had a
@@ -88,11 +88,15 @@ impl Syncing {
     ) -> Result<Vec<EventId>, JobError> {
         let ever_replicas = self.rooms.context().records.run(copied::owners).await?;
         let list = move |room: &mut LiveRoom| Receivers::of(room, &followers, ever_replicas);
-        let Receivers { residents, unmet, removals, of_mirror, former_replicas } =
+        let Receivers { residents, with_users, unmet, removals, of_mirror, former_replicas } =
             room.run_admitted(Priority::Live, list).await?;
         let unshown_by = async |names, kind| self.unshown_by(room, names, kind).await;
         let mut owed =
             unshown_by(of_mirror, Holders::OfMirror { taken, former_replicas }).await?.events();
+        // A resident without a user guards only its replicas' events, so it may be the next to delete ours.
+        if with_users != residents {
+            owed.extend(unshown_by(with_users, Holders::Residents).await?.events());
+        }
         owed.extend(match unshown_by(residents.clone(), Holders::Residents).await? {
             // One that we have not met may be the only one that still holds the room.
             Unshown::NoneIfSilentOnesHold if !unmet.is_empty() => {
@@ -164,7 +168,11 @@ impl Syncing {
         if answers.lacking == names {
             return Ok(Unshown::NoHolder);
         } else if matches!(kind, Holders::Unmet) {
-            answers.holding.append(&mut silent);
+            // If nobody answers, one that has deleted the room may have counted on us for another's sake.
+            match answers.holding.is_empty() && silent.len() > 1 {
+                true => answers.lacking.append(&mut silent),
+                false => answers.holding.append(&mut silent),
+            }
         }
         // A silent resident may have deleted the room, so its earlier word counts only if all of them have given it.
         silent.retain(|it| !replicas.contains(it) && !kind.is_former_replica(it));
@@ -186,6 +194,8 @@ impl Syncing {
 /// The servers of each kind of [`Holders`].
 struct Receivers {
     residents: BTreeSet<ServerName>,
+    /// Those of them that have a joined user.
+    with_users: BTreeSet<ServerName>,
     unmet: BTreeSet<ServerName>,
     removals: Removals,
     of_mirror: BTreeSet<ServerName>,
@@ -225,7 +235,8 @@ impl Receivers {
             of_mirror.extend(all_replicas.filter(|it| room.present().has_had_user(it)).cloned());
             of_mirror.extend(others);
         }
-        Ok(Self { residents, unmet, removals, of_mirror, former_replicas })
+        let with_users = residents.iter().filter(|it| joined.contains(it)).cloned().collect();
+        Ok(Self { residents, with_users, unmet, removals, of_mirror, former_replicas })
     }
 }
 

@@ -237,7 +237,7 @@ impl<L: Log> Room<L> {
         })
     }
 
-    /// How far a redaction was judged to reach, unless its erased target shows that in an export. The target
+    /// How far a redaction was judged to reach, for an export. The target
     /// comes with it if this copy no longer names that.
     pub fn reach_to_export(
         &mut self,
@@ -252,7 +252,10 @@ impl<L: Log> Room<L> {
         };
         let reach = match self.position(&target) {
             _ if self.verdict_at(position).is_err() => None,
-            Some(it) if self.is_redacted_at(it) => None,
+            Some(it) if self.is_redacted_at(it) => {
+                let reach = self.reach_at(position)?;
+                reach.filter(|&it| it != Reach::Nobody && !self.is_provisional_at(position, it))
+            }
             Some(_) => self.reach_at(position)?.and(Some(Reach::Nobody)),
             None => self.reach_at(position)?,
         };

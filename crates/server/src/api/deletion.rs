@@ -52,6 +52,9 @@ pub(super) async fn delete_room(
 ) -> Result<Json<Value>, MatrixError> {
     // A deletion ends only the marks that it has seen.
     server.replicas().require_heard().await?;
+    if let Some(member) = server.members.in_charge(&room_id).filter(|_| !force) {
+        until_none_is_owed(|| async { Ok(member.unsaved_event().await?.iter().len()) }).await?;
+    }
     let mut closed = None;
     if let Some(room) = server.rooms.get(&room_id).filter(|_| !force) {
         match close_once_delivered(&server, &room).await {
@@ -85,28 +88,38 @@ async fn close_once_delivered(server: &Server, room: &RoomHandle) -> Result<Arc<
     require_delivered(server, room).await.map(|()| closure)
 }
 
-/// Waits a little for the events that are owed to other servers, and else refuses with their number.
 async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), MatrixError> {
+    until_none_is_owed(|| count_owed(server, room)).await
+}
+
+async fn count_owed(server: &Server, room: &RoomHandle) -> Result<usize, MatrixError> {
+    let followers = room.run_admitted(Priority::Live, follower_names).await?;
+    let matrix = server.matrix.clone();
+    let taken = room.run_admitted(Priority::Live, move |room| matrix.taken(room)).await?;
+    let to_residents =
+        server.sync.undelivered(room, followers, taken.into_iter().collect()).await?;
+    let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
+    owed.extend(to_residents);
+    owed.extend(server.matrix.owed_notices(room.room_id()).await?);
+    Ok(owed.len())
+}
+
+/// Waits a little for the events that are owed to other servers, and else refuses with their number.
+async fn until_none_is_owed<F: Future<Output = Result<usize, MatrixError>>>(
+    count: impl Fn() -> F,
+) -> Result<(), MatrixError> {
     let (began, timers) = (Instant::now(), Timers::DEFAULT.replicas);
     loop {
-        let followers = room.run_admitted(Priority::Live, follower_names).await?;
-        let matrix = server.matrix.clone();
-        let taken = room.run_admitted(Priority::Live, move |room| matrix.taken(room)).await?;
-        let to_residents =
-            server.sync.undelivered(room, followers, taken.into_iter().collect()).await?;
-        let mut owed = room.run_admitted(Priority::Live, owed_to_followers).await?;
-        owed.extend(to_residents);
-        owed.extend(server.matrix.owed_notices(room.room_id()).await?);
-        if owed.is_empty() {
+        let owed = count().await?;
+        if owed == 0 {
             return Ok(());
         } else if began.elapsed() >= timers.deletion_patience {
             let message = format!(
-                "other servers have yet to show that they have {} of this room's events, which a deletion \
-                 would destroy. Try again once they are in reach, or force it (`--force`, `?force=true`)",
-                owed.len()
+                "other servers have yet to show that they have {owed} of this room's events, which a deletion \
+                 would destroy. Try again once they are in reach, or force it (`--force`, `?force=true`)"
             );
             let refusal = MatrixError::new(StatusCode::CONFLICT, "M_UNKNOWN", message);
-            return Err(refusal.with("undelivered", owed.len()));
+            return Err(refusal.with("undelivered", owed));
         }
         sleep(timers.catching_up_patience).await;
     }

@@ -1,6 +1,6 @@
 //! Events in and out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,12 +8,13 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId, json};
 use roomstate_federation::MatrixError;
 use roomstate_node::intake::Parked;
+use roomstate_node::rooms::imported_redactions::{keep_marks, take_up_marks};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Saved};
-use roomstate_room::{Hash, Position};
-use roomstate_store::import::mark_reach;
+use roomstate_room::{Hash, Position, Reach};
+use roomstate_store::import::{Marks, mark_reach, marked_reach};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -125,10 +126,12 @@ async fn acknowledge(
 ) -> Result<(Vec<Refused>, usize), MatrixError> {
     let (mut lines, mut refused) = (Lines::new(body), Vec::new());
     let mut fewest_copies = server.replicas().required_copies();
-    let mut unparked = None;
+    let (mut unparked, is_import) = (None, priority == Priority::Bulk);
+    let mut marks = BTreeMap::<RoomId, Marks>::new();
     while let Some(batch) = lines.next_batch().await? {
         let too_long = |&line| Refused { line, error: "the line is too long for an event".into() };
         refused.extend(batch.overlong.iter().map(too_long));
+        let marked = Vec::from_iter(batch.lines.iter().map(|it| is_import.then(|| mark_in(it))?));
         let (outcomes, copies) = match server.write_batches.save(priority, batch.lines).await {
             // A later line may be the create event that frees the space, so that a retry gets further.
             Err(error) if Parked::is_full(&error) => {
@@ -140,7 +143,10 @@ async fn acknowledge(
         if outcomes.iter().any(Result::is_ok) {
             fewest_copies = fewest_copies.min(copies);
         }
-        for (line, outcome) in batch.numbers.into_iter().zip(outcomes) {
+        for ((line, outcome), marked) in batch.numbers.into_iter().zip(outcomes).zip(marked) {
+            if let (Ok(event), Some((room_id, mark))) = (&outcome, marked) {
+                marks.entry(room_id).or_default().insert(event.id, mark);
+            }
             match outcome {
                 Ok(event) => on_saved(line, event),
                 Err(error) => {
@@ -154,8 +160,22 @@ async fn acknowledge(
         // The rest of a long body waits for its turn, where a refusal would waste the first part.
         priority = Priority::Bulk;
     }
+    for (room_id, marks) in marks {
+        let id = room_id.clone();
+        server.records().run(move |records| keep_marks(records, &id, marks)).await?;
+        if let Some(room) = server.rooms.get(&room_id) {
+            room.run_admitted(Priority::Bulk, take_up_marks).await?;
+        }
+    }
     refused.sort_by_key(|refused| refused.line);
     unparked.map_or(Ok((refused, fewest_copies)), |error| Err(error.into()))
+}
+
+/// A line's room, and how far its export has marked it to reach, if it is such a redaction.
+fn mark_in(line: &[u8]) -> Option<(RoomId, (Reach, Option<EventId>))> {
+    str::from_utf8(line).ok().filter(|it| it.contains("org.roomstate.reach"))?;
+    let event = json::canonical_with_any_numbers(line).ok()?;
+    Some((json::string(json::get(&event, "room_id")?)?.as_ref().into(), marked_reach(line)?))
 }
 
 /// Export a room

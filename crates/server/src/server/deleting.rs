@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::join::JoinError;
-use roomstate_node::rooms::member_erasures;
+use roomstate_node::rooms::{imported_redactions, member_erasures};
 use roomstate_node::{JobError, errors};
 use roomstate_store::Database;
 
@@ -74,6 +74,7 @@ impl Server {
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
             server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
             server.records().transact(|records| member_erasures::forget(records, &room_id))?;
+            server.records().transact(|it| imported_redactions::forget_marks(it, &room_id))?;
             if !server.records().transact(Database::scrub)? {
                 server.replicas.scrub_records_soon();
             }

@@ -61,7 +61,8 @@ pub fn mark_reach(redaction: &str, (reach, target): (Reach, Option<EventId>)) ->
     json::with_member(redaction, "unsigned", &unsigned)
 }
 
-pub(super) fn marked_reach(line: &[u8]) -> Option<(Reach, Option<EventId>)> {
+/// What [`mark_reach`] has written into a line.
+pub fn marked_reach(line: &[u8]) -> Option<(Reach, Option<EventId>)> {
     let event = json::canonical_with_any_numbers(line).ok()?;
     let unsigned = json::get(&event, "unsigned")?;
     let is_marked = |(key, value)| json::get(unsigned, key) == Some(value);

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError};
 use roomstate_room::{Answer, HistoryError, Log, Reach, Room, RoomError, begins_room};
 
-pub use exported::{mark_reach, parse_exported};
+pub use exported::{mark_reach, marked_reach, parse_exported};
 pub use lines::EventsFile;
 use survey::{Create, Subject, unsupported_version};
 
@@ -86,6 +86,9 @@ pub enum Stage {
     CrossingGaps,
 }
 
+/// By redaction, how far an export says that it reaches, and its target if it no longer names that.
+pub type Marks = BTreeMap<EventId, (Reach, Option<EventId>)>;
+
 /// What a file came to.
 #[derive(Debug)]
 pub struct Imported<L> {
@@ -99,15 +102,14 @@ pub struct Imported<L> {
     pub unchecked: BTreeMap<SignatureError, u64>,
     /// How many lines are what is left of an event that has been cut or damaged. They have no ID.
     pub unreadable: usize,
+    /// The file's marks. None of them has erased an event of the room.
+    pub marks: Marks,
     /// The events that are in the file but not in the room.
     left_out: HashMap<EventId, Arc<Lack>>,
 }
 
 /// No signature covers a mark, so none may erase an event of the file.
-fn judge_as_marked<L: Log>(
-    room: &mut Room<L>,
-    reaches: &BTreeMap<EventId, (Reach, Option<EventId>)>,
-) -> Result<(), RoomError> {
+fn judge_as_marked<L: Log>(room: &mut Room<L>, reaches: &Marks) -> Result<(), RoomError> {
     let unjudged = Vec::from_iter(room.unjudged_redactions());
     for (id, &(reach, named)) in reaches {
         let Some(position) = room.position(id).filter(|&it| room.verdict_at(it).is_ok()) else {
@@ -261,7 +263,15 @@ impl<'a> Import<'a> {
                 .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
         }
         missing_create.sort_unstable();
-        Ok(Imported { room, missing_create, redacted_copies, unchecked, unreadable, left_out })
+        Ok(Imported {
+            room,
+            missing_create,
+            redacted_copies,
+            unchecked,
+            unreadable,
+            marks: reaches,
+            left_out,
+        })
     }
 
     /// Whether this copy can be part of a room.
