@@ -45,3 +45,13 @@ It said `has_gap: false`. Two changes of the power levels were concurrent. That 
 | The member lacked the present power levels, and their proof took over 600 ms. It then stored the ban without a search | The search above needs no power levels, and waits for the ban's own proof | `member-shows-no-message-that-evades-a-ban-while-proofs-are-slow` |
 | The witnesses allowed a hidden message under the heads that it had asked about, and a ban came before their answer | Such an answer is dropped, and they are asked again | `member-gives-no-message-late-that-evades-a-newer-ban` |
 | It had shown an unmerged ban, and forgot that as soon as a feeder named no unmerged events | It remembers until the witnesses have signed that later heads lack nothing | `member-shows-no-message-after-an-unmerged-ban-that-its-next-feeder-lacks` |
+
+## After an upgrade
+
+A model that tested members found that one went on showing the evading messages that `f13052e7` had stored. Only a restriction that entered the timeline was listed for a search.
+
+**Fix.** At its first start, a member lists the bans, the kicks and the present power levels of its timeline, and notes that it has.
+
+**Test.** `upgraded-member-hides-a-stored-message-that-evades-a-ban`.
+
+**Cost.** Two passes over each timeline, in the background. A reader that is quicker still gets such a message.

@@ -130,6 +130,9 @@ pub(super) struct Progress {
     /// The event in the outbox from which on no witness has said that it has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_unsaved: Option<EventId>,
+    /// Whether each restriction in the timeline has been listed for a second look. Format 5 listed none.
+    #[serde(default)]
+    pub has_listed_restrictions: bool,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -200,6 +203,7 @@ impl Progress {
             is_restored: false,
             unmerged_bans: BTreeMap::new(),
             first_unsaved: None,
+            has_listed_restrictions: true,
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
@@ -248,6 +252,7 @@ impl Progress {
                 other.certificate.is_some(),
             )
             || self.own != other.own
+            || self.has_listed_restrictions != other.has_listed_restrictions
             || self.first_unsaved != other.first_unsaved
             || (self.last_loss, self.is_restored) != (other.last_loss, other.is_restored)
             || self.outdates_state_files != other.outdates_state_files

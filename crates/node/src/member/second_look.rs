@@ -15,7 +15,7 @@ use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::ending::Ending;
-use super::entries::{Entry, entry_of, position_of, store};
+use super::entries::{Entry, entry_at, entry_of, position_of, store};
 use super::evasions::{self, Search};
 use super::progress::{Progress, SECOND_LOOKS};
 use super::redactions::{self, Reaches};
@@ -33,6 +33,7 @@ const MOST_EVADERS: usize = 1024;
 /// Looks whenever the list or the heads have changed.
 pub(super) async fn keep_looking(member: &Member) {
     let mut last = None;
+    let _ = Box::pin(member.list_stored_restrictions()).await;
     loop {
         let is_due = |View { second_looks, progress, .. }: &View| {
             let present = Some(((*second_looks)?, progress.head_ids()));
@@ -48,6 +49,38 @@ pub(super) async fn keep_looking(member: &Member) {
 }
 
 impl Member {
+    /// Lists the bans, the kicks and the present power levels that an earlier version has stored.
+    async fn list_stored_restrictions(&self) -> Result<(), MemberError> {
+        let Progress { has_listed_restrictions, timeline, power_levels, .. } =
+            self.view.borrow().progress.clone();
+        if has_listed_restrictions {
+            return Ok(());
+        }
+        let mut found = Vec::new();
+        for start in (timeline.first..timeline.next).step_by(READ_AT_ONCE as usize) {
+            let read = move |member: &Inner, database: &mut Database, _: &View| {
+                for position in start..timeline.next.min(start + READ_AT_ONCE) {
+                    let event = entry_at(member, database, position)?.map(|it| it.event);
+                    let pdu = event.filter(|it| it.record.accepted).map(|it| it.pdu);
+                    let restricts =
+                        |it: &Pdu| kicked_user(it).is_some() || Some(it.id()) == power_levels;
+                    found.extend(pdu.filter(restricts).map(|it| it.id()));
+                }
+                Ok(found)
+            };
+            found = self.read(read).await?;
+        }
+        self.write(move |member, database, view| {
+            for id in found {
+                suspects::store(member, database, &id, Reason::Restricts)?;
+                view.note_suspect();
+            }
+            view.progress.has_listed_restrictions = true;
+            Ok(())
+        })
+        .await
+    }
+
     /// Returns the list's version and the heads, as they were at the start. Notes how long the search `took`.
     async fn look_again(&self, took: &mut Duration) -> Result<(u64, Vec<EventId>), MemberError> {
         let (listed, view) = self.read(read_list).await?;
