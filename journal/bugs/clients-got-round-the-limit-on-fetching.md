@@ -16,3 +16,8 @@
 
 The size was looked at once a second. The limit is now set before the join begins, and the pull checks it before each step, so a room over it never becomes whole.
 The test is `quickly-fetched-room-is-held-to-the-limit`.
+
+## A leave that failed
+
+A model that tested the connectors had a proxy fail the leave past the limit. It was tried once, so the room kept the user joined, whose own leave got 403.
+It is now [owed like a decline](a-confirmed-decline-was-never-made.md): `leave-past-the-fetch-limit-outlasts-a-failed-request`. A crash during that first try still loses it.

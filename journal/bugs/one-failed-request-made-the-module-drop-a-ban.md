@@ -13,3 +13,12 @@
 **Test.** The scenario `one-failed-request-drops-no-ban`.
 
 **Cost.** Such a room stays partial 30 seconds longer.
+
+## The unsigned state
+
+**Still open.** The contact can leave a ban out of that state: `module-takes-no-unsigned-state-at-a-gap`.
+
+**What failed.** We then tried it: without the deadline that scenario holds, since the room stays partial. The test above no longer ends. Any member can send an event whose parent it keeps from the witnesses, so any member could keep the room partial for ever, also under `unverifiable: refuse`.
+
+No fix exists without that. In one run the gap has a ban, and in the other only messages. If the witnesses never get it and the contact gives the same state in both, the module sees the same. It must finish in the second, and so finishes without the ban in the first.
+Keeping the bans from the contact's first answer would pass the scenario, in which it changes its story, and stop no contact that lies both times.

@@ -550,9 +550,9 @@ def slow_leave_voids_no_acknowledged_redaction():
 @must_hold
 def decline_whose_reason_is_spam_is_refused_or_made():
     """A user of a resident and one of a member decline an invite with a reason that the policy server refuses, and then without one.
-    In the control their reason is harmless."""
+    A third gives one that is too long. In the control their reason is harmless."""
     room = PolicedRoom()
-    for server, reason in (room.feeder, "spam"), (room.member, "spam"):
+    for server, reason in (room.feeder, "spam"), (room.member, "spam"), (room.owner, "long " * 14_000):
         with set_up():
             room.ada.do(room.id, "invite", guest := Person(server, "guest"))
             require(within(30, lambda: guest.sync(500) and guest.places.get(room.id) == "invite"), "the invite does not come")

@@ -23,6 +23,9 @@ use crate::drafts::{member_draft, own_join};
 use crate::wire::{Answer, Call, done, reply_json};
 use crate::{inviting, lost_names, places};
 
+/// A decline gets 200 even if it is refused, so one whose content may not fit into an event is not tried.
+const MAX_DECLINE_BYTES: usize = 60_000;
+
 /// A join can cost this server a room's whole history, so it counts as this many sends.
 const SENDS_FOR_A_REMOTE_JOIN: usize = 20;
 
@@ -102,7 +105,7 @@ pub(super) async fn leave(
                 if error.retry_after().is_some() && error.status != StatusCode::BAD_GATEWAY
                     || error.status == StatusCode::INTERNAL_SERVER_ERROR
                     // The user can leave without that reason.
-                    || has_reason && is_refused_here(&error) =>
+                    || has_reason && error.has("org.roomstate.policy_server") =>
             {
                 Err(error)
             }
@@ -118,6 +121,10 @@ pub(super) async fn leave(
     }
     let known = api.users.room_of(&user, &room_id).await?;
     let invite = known.ok_or_else(roomstate_users::not_in_room)?.invite();
+    if invite.is_some() && draft.content.len() > MAX_DECLINE_BYTES {
+        let reason = "the reason is too long";
+        return Err(MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", reason));
+    }
     let left = try_leave(invite.is_some()).await?;
     let now = api.users.room_of(&user, &room_id).await?.map(|it| (it.invite(), it.membership()));
     match now {
@@ -135,11 +142,6 @@ pub(super) async fn leave(
         _ => left?,
     }
     done()
-}
-
-/// Whether an event's content has kept this server from making it.
-fn is_refused_here(error: &MatrixError) -> bool {
-    error.has("org.roomstate.policy_server") || error.status == StatusCode::PAYLOAD_TOO_LARGE
 }
 
 pub(super) async fn invite(

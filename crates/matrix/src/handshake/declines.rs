@@ -76,6 +76,30 @@ pub(crate) async fn close_and_owe(
         content: if content.len() <= MAX_CONTENT_BYTES { content } else { "{}" }.into(),
         owed_since_ts: now_ms(),
     };
+    owe(matrix, decline).await
+}
+
+/// Owes the leave that is to end a `join` which this server has given up and forgotten.
+pub async fn owe_leave(
+    matrix: &Matrix,
+    (room_id, user): (&RoomId, &str),
+    join: EventId,
+    takers: Vec<ServerName>,
+) -> Result<(), MatrixError> {
+    let decline = Decline {
+        room_id: room_id.clone(),
+        user_id: user.into(),
+        ends: vec![join],
+        deliveries: Vec::new(),
+        knew_no_join: true,
+        takers,
+        content: "{}".into(),
+        owed_since_ts: now_ms(),
+    };
+    owe(matrix, decline).await
+}
+
+async fn owe(matrix: &Matrix, decline: Decline) -> Result<(), MatrixError> {
     if let Some(surplus) = surplus(&stored(matrix).await?) {
         delete(matrix, surplus).await?;
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
-use roomstate_matrix::{Change, change_through};
+use roomstate_matrix::{Change, change_through, owe_leave};
 use roomstate_node::JobError;
 use roomstate_node::join::SavedJoin;
 use roomstate_protocol::Timers;
@@ -79,6 +79,11 @@ async fn enforce(server: Arc<Server>, limit: Arc<u64>, room_id: RoomId) {
             change_through(&server.matrix, &via, &room_id, user, Change::Leave, "{}", None);
         if let Err(error) = leaving.await {
             tracing::warn!(room = %room_id, user, %error, "other servers still list the user");
+            let owing =
+                || owe_leave(&server.matrix, (&room_id, user), status.event_id, via.clone());
+            while let Some(pause) = owing().await.err().and_then(|it| it.retry_after()) {
+                tokio::time::sleep(pause).await;
+            }
         }
         return;
     }
