@@ -43,8 +43,8 @@ struct Survey {
     is_stranded: bool,
     /// Whether the room has taken all of our state events that have left the outbox.
     has_own_copies: bool,
-    /// The first event in the outbox that would undo what has come in a gap.
-    resetting: Option<Refusal>,
+    /// The first event in the outbox that the room refuses.
+    refusal: Option<Refusal>,
 }
 
 /// Whether a room may take over, by what it has of the member's events.
@@ -106,7 +106,7 @@ impl Member {
                 for id in survey.lacked.iter().map(|it| &it.0) {
                     links::note(member, database, id)?;
                 }
-                if let Some(refusal) = &survey.resetting {
+                if let Some(refusal) = &survey.refusal {
                     give_up(member, database, view, refusal, true)?;
                 }
                 end_timeline(member, database, view, handover)?;
@@ -168,7 +168,7 @@ impl Progress {
 fn take_over(
     room: &mut LiveRoom,
     View { progress, outbox, .. }: View,
-    Survey { until, blanks, lacked, refused, is_stranded, has_own_copies, resetting }: &mut Survey,
+    Survey { until, blanks, lacked, refused, is_stranded, has_own_copies, refusal }: &mut Survey,
 ) -> Result<Option<Handover>, JobError> {
     lacked.retain(|(id, _)| room.position(id).is_none());
     // A room that got one of these only after the handover would show it a second time.
@@ -185,7 +185,7 @@ fn take_over(
     refused.iter().try_for_each(|id| crate::policy::note_answer(room, id, false))?;
     match admit_outbox(room, &outbox) {
         Err(error) if error.retry_after().is_some() => return Ok(None),
-        refusal => *resetting = refusal?,
+        outcome => *refusal = outcome?,
     }
     let heads = progress.head_ids();
     let acknowledged = outbox[..outgoing::acknowledged(&outbox)].iter().map(|it| it.pdu.id());
@@ -209,17 +209,24 @@ fn take_over(
     Ok(Some(Handover { events, repeats: Vec::new(), first: 0, is_limited, newest }))
 }
 
-/// Takes our events as a witness would. Stops at one that is put off or refused at a gap.
+/// Takes our events as a witness would. Stops at one that is put off or refused at a gap, or that
+/// can neither be taken nor stay owed.
 fn admit_outbox(room: &mut LiveRoom, outbox: &[Outgoing]) -> Result<Option<Refusal>, JobError> {
     let Commitment { acknowledged, committed } = Commitment::of(outbox);
     let events = Vec::from_iter(outbox.iter().map(|it| &it.pdu));
     let unguarded = unguarded(room, &events, acknowledged);
     for (index, event) in events.into_iter().enumerate() {
-        if room.position(&event.id()).is_some()
-            || !event.prev_events().iter().all(|id| room.holds(id))
-            || index >= committed && room.present().check(event).is_err()
-        {
+        if room.position(&event.id()).is_some() {
             continue;
+        }
+        let obstacle = match event.prev_events().iter().all(|id| room.holds(id)) {
+            false if index < committed => continue,
+            false => Some("the room lacks its prev_events".to_owned()),
+            true if index < committed => None,
+            true => room.present().check(event).err().map(|it| it.to_string()),
+        };
+        if let Some(reason) = obstacle {
+            return Ok(Some(Refusal { event: event.id(), reason, is_invalid: false }));
         }
         match (index >= unguarded).then(|| require_no_reset(room, event)) {
             Some(Err(error)) if error.is_forbidden() => {

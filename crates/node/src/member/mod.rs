@@ -890,7 +890,12 @@ impl Member {
     async fn erase(&self, successor: Successor) -> Result<(), MemberError> {
         self.closed.cancel();
         self.read(move |member, database, view| {
-            delivery::leave_over(member, database, view, &successor)?;
+            let mut view = view.clone();
+            // At a handover each of these has entered the room, become owed or been refused.
+            if matches!(view.progress.ending, Some(Ending::Resident(_))) {
+                view.outbox.clear();
+            }
+            delivery::leave_over(member, database, &view, &successor)?;
             member.tables.erase(database)?;
             member.tables.retain(database, OWED, |_, _| successor != Successor::None)
         })

@@ -48,6 +48,10 @@ impl Member {
     pub async fn send(&self, draft: Draft, planner: Option<&Planner>) -> Result<Pdu, MemberError> {
         let transaction = planner.map(Planner::transaction);
         if let (None, Some(ending)) = (transaction, self.ending()) {
+            // A request that was under way at the handover has left its event here only afterwards.
+            if matches!(ending, super::Ending::Resident(_)) {
+                self.services.context.refusals.take_over(&self.refusals);
+            }
             return Err((&ending).into());
         }
         let request = planner.map_or_else(|| retries::request_of(self.room_id(), &draft), |_| None);
