@@ -53,6 +53,9 @@ pub(crate) struct Probation {
     /// Whether one did. That room may not be able to show it again.
     #[serde(default)]
     pub is_locked: bool,
+    /// The rooms whose news a sync has left out. They have to come anew once they are cleared.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub withheld: BTreeSet<RoomId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

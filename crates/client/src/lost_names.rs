@@ -29,8 +29,8 @@ enum Doubt {
 
 /// That of an account which is made now with the common token, if any loss has ever been accepted.
 pub(crate) fn probation_of_new_account(api: &Api) -> Option<Probation> {
-    let probation =
-        Probation { registered_ts: now_ms(), cleared: BTreeSet::new(), is_locked: false };
+    let (cleared, withheld) = Default::default();
+    let probation = Probation { registered_ts: now_ms(), cleared, is_locked: false, withheld };
     crate::registration_tokens::are_any_retired(&api.retired_tokens).then_some(probation)
 }
 
@@ -49,14 +49,50 @@ pub(crate) async fn require_own_name(api: &Api, user: &str) -> Result<(), Matrix
     doubts_about(api, user, rooms).await.map(drop)
 }
 
-/// The same for certain rooms. Returns those of which nothing may be shown.
+/// The same for certain rooms. Returns those of which a sync may show nothing.
 pub(crate) async fn undecided_among(
     api: &Api,
     user: &str,
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<Vec<RoomId>, MatrixError> {
     let doubts = doubts_about(api, user, rooms).await?.into_iter();
-    Ok(doubts.filter(|it| it.1 != Doubt::OlderInvite).map(|it| it.0).collect())
+    let rooms = Vec::from_iter(doubts.filter(|it| it.1 != Doubt::OlderInvite).map(|it| it.0));
+    let (withheld, new) = (withheld_from(api, user), rooms.clone());
+    if rooms.iter().any(|it| !withheld.contains(it)) {
+        edit_probation(api, user, move |it| it.withheld.extend(new)).await?;
+    }
+    Ok(rooms)
+}
+
+/// Has such rooms come anew that are in doubt no more. The user's tokens have passed what was left out.
+pub(crate) async fn renew_withheld(api: &Api, user: &str) -> Result<(), MatrixError> {
+    let mut rooms = Vec::from_iter(withheld_from(api, user));
+    rooms.retain(|it| api.users.holds(it));
+    if rooms.is_empty() {
+        return Ok(());
+    }
+    doubts_about(api, user, || rooms.clone()).await?;
+    let cleared = api.accounts.table.read(|it| Some(it.get(user)?.probation.clone()?.cleared));
+    for room_id in rooms.into_iter().filter(|id| cleared.iter().any(|it| it.contains(id))) {
+        api.users.give_anew(&room_id).await?;
+        edit_probation(api, user, move |it| _ = it.withheld.remove(&room_id)).await?;
+    }
+    Ok(())
+}
+
+fn withheld_from(api: &Api, user: &str) -> BTreeSet<RoomId> {
+    let withheld =
+        api.accounts.table.read(|it| Some(it.get(user)?.probation.as_ref()?.withheld.clone()));
+    withheld.unwrap_or_default()
+}
+
+async fn edit_probation(
+    api: &Api,
+    user: &str,
+    change: impl FnOnce(&mut Probation) + Send + 'static,
+) -> Result<(), MatrixError> {
+    api.accounts.edit(user, move |account| _ = account.probation.as_mut().map(change)).await?;
+    Ok(())
 }
 
 /// Refuses a join that would answer an invite from before its account.
@@ -97,7 +133,7 @@ async fn doubts_about(
 ) -> Result<Vec<(RoomId, Doubt)>, MatrixError> {
     let (probation, mut doubts) =
         (api.accounts.table.read(|it| it.get(user)?.probation.clone()), Vec::new());
-    let Some(Probation { registered_ts, cleared, is_locked }) = probation else {
+    let Some(Probation { registered_ts, cleared, is_locked, .. }) = probation else {
         return Ok(doubts);
     };
     refuse_if(is_locked)?;
@@ -122,7 +158,7 @@ async fn doubts_about(
             true => it.is_locked = true,
             false => _ = it.cleared.insert(room_id),
         };
-        api.accounts.edit(user, move |account| _ = account.probation.as_mut().map(note)).await?;
+        edit_probation(api, user, note).await?;
         refuse_if(is_older)?;
     }
     Ok(doubts)

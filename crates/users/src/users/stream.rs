@@ -222,13 +222,23 @@ impl Users {
         match self.read(index, user, room, since, options).await {
             Ok(news) => Ok(Some(news)),
             Err(_) if self.has_become_resident(room).await? => Ok(None),
-            Err(error) => {
-                let (room_id, reason) = (room.room_id.clone(), reason_of(error));
-                index.save(Change::Unavailable { room_id, reason, is_skipped: true }).await?;
-                self.following().await?.note_outdated(&room.room_id);
-                Ok(None)
-            }
+            Err(error) => self.skip(&room.room_id, reason_of(error)).await.map(|()| None),
         }
+    }
+
+    /// Has all who follow a room get it anew, since one of them has been kept from a part of it.
+    pub async fn give_anew(&self, room_id: &RoomId) -> Result<(), JobError> {
+        self.skip(room_id, "the room is being read again".into()).await?;
+        let _ = self.following().await?.settle(room_id).await;
+        Ok(())
+    }
+
+    async fn skip(&self, room_id: &RoomId, reason: String) -> Result<(), JobError> {
+        let following = self.following().await?;
+        let change = Change::Unavailable { room_id: room_id.clone(), reason, is_skipped: true };
+        following.index.save(change).await?;
+        following.note_outdated(room_id);
+        Ok(())
     }
 
     /// Whether a member's mark has been followed by a resident's.
