@@ -1,0 +1,49 @@
+"""A backlog for a Synapse, which several residents owe it at once."""
+import time
+
+from lib.federation import API, Server, require_alike
+from lib.gaps import Home, start_together
+from lib.scenarios import CONTROL, require, run, set_up, within
+
+ROUNDS = 70
+
+
+def synapse_gets_a_backlog_of_several_residents():
+    """Five residents take turns to talk while a Synapse is down. When none of them owes it anything any more, its user must find all their
+    messages by scrolling back. In the control one resident sends them all."""
+    home, servers = Home(), [Server(it) for it in "ABCDE"]
+    with set_up():
+        start_together(home, *servers)
+        room = servers[0].create()
+        for server in servers[1:]:
+            server.settle_in(room, servers[:1])
+        home.join(room, servers[0])
+        require_alike(servers, room, home.tell(room))
+        first = [it.say(room) for it in servers]
+        require(within(60, lambda: all(map(home.has, first))), "Synapse lacks the first messages")
+        home.stop()
+        said = []
+        for server in servers[:1] * 5 * ROUNDS if CONTROL else servers * ROUNDS:
+            said.append(server.say(room))
+            require_alike(servers, room, said[-1]) if len(said) % 25 == 0 else time.sleep(0.01)
+        home.start()
+        home.tell(room)
+        debts = lambda: [it for server in servers for it in server.ok("the status", f"{API}/status").json["rooms"][0]["detail"]["undelivered"]]
+        require(within(200, lambda: not debts()), f"they still owe events, or have given some up: {debts()}")
+        last = servers[0].say(room)
+        require(within(60, lambda: home.has(last) and not home.rows("select 1 from federation_inbound_events_staging")), "Synapse is still busy")
+
+    def scroll_back():
+        found, start = set(), ""
+        while True:
+            page = home.in_room(home.token, room, "GET", f"messages?dir=b&limit=100{start}")
+            found |= {it["event_id"] for it in page["chunk"]}
+            if "end" not in page:
+                return found
+            start = f"&from={page['end']}"
+    outliers = set(said) & {it for it, in home.rows("select event_id from events where outlier")}
+    lacked = set(said) - scroll_back()  # This makes Synapse fetch them in the background, so a second pass has them.
+    require(not lacked, f"scrolling back misses {len(lacked)} of {len(said)} messages, and Synapse had {len(outliers)} as outliers")
+
+
+run([synapse_gets_a_backlog_of_several_residents], seconds=300)
