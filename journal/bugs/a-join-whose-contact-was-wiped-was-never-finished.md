@@ -8,6 +8,6 @@
 
 **Fix.** The residents that they have named in their templates are asked too, and become contacts when the join goes on.
 
-**Test.** The scenario `join-whose-contact-loses-its-disk-is-found-at-another-resident`.
+**Test.** The scenario `join-whose-contact-loses-its-disk-is-found-at-another-resident`. A leave after such a join got 200 and was never made, as a model that tested the core found: `leave-after-an-interrupted-join-outlasts-the-contact-s-lost-disk`.
 
 **Cost.** Up to three more servers for each contact are asked, with growing pauses, for a week at most. A crash during the join still leaves only the contacts.

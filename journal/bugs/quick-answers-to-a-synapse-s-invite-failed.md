@@ -16,3 +16,5 @@
 
 A model that tested the connectors delayed the invited server's answer by seven seconds. A resident waited two, and then passed on the inviter's 403. Like a member, it now says 503 while the invite is young:
 `resident-s-user-accepts-an-invite-whose-signature-is-slow`. A true refusal thus comes up to 30 seconds late.
+
+A newcomer does the same: its client gets 503 in place of 403 while the invite is young. The scenario is `newcomer-accepts-an-invite-whose-signature-is-slow`.

@@ -107,6 +107,7 @@ def next_user_s_join_of_a_purged_room_brings_no_leaver_back():
     eventually(10, lambda: require(not is_listed(ada, room), f"Synapse has her as {sam.membership(room, ada)}, and joined_rooms has the room again"))
 
 
+@must_hold
 def kicked_user_s_second_join_of_a_purged_room_is_made():
     """Ada joins, is kicked and invited, and accepts. In the control nothing is purged."""
     with set_up():

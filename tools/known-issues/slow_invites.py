@@ -33,6 +33,7 @@ def accept_slow_invite(is_resident):
     require(reply.status == 200, f"his acceptance gets {reply}")
 
 
+@must_hold
 def newcomer_accepts_an_invite_whose_signature_is_slow():
     """The invited server's answer takes 7 seconds to reach the inviter, and Bob accepts as soon as his sync has the invite.
     In the control the answer is not delayed."""

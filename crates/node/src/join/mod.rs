@@ -341,8 +341,11 @@ impl Joins {
             (None, _) if matches!(saved.status.stage, Stage::Verified | Stage::WholeState) => {
                 unwitnessed::is_joined(&self.parts.client, &saved, via).await?
             }
-            // An unverified join claims nothing. A finished one is worth nothing without its room.
-            (None, _) => saved.status.stage == Stage::Unverified,
+            (None, _) if saved.status.stage == Stage::Unverified => {
+                self.may_still_stand(&saved).await?
+            }
+            // A finished join is worth nothing without its room.
+            (None, _) => false,
         };
         Ok((!is_in).then_some(join))
     }

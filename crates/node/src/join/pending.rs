@@ -2,10 +2,16 @@
 //!
 //! Such a user is in the room, whatever that copy says. It may be the copy from before a leave.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::ClientError;
+use roomstate_protocol::Timers;
+use tokio::time::timeout;
 
-use super::{JoinStatus, Joins, MAX_CONTACTS, Stage, refusals, saved};
+use super::{JoinError, JoinStatus, Joins, MAX_CONTACTS, PlainJoins, SavedJoin, Stage};
+use super::{client, refusals, saved};
 use crate::rooms::remaining_without_us;
 use crate::{JobError, LiveRoom, Priority};
 
@@ -33,7 +39,47 @@ impl Joins {
         Ok(saved.map(|it| (it.status.event_id, [vec![it.status.sender], it.residents].concat())))
     }
 
-    /// The rooms in which that may be so.
+    /// Gives such a join up, since its user has left. If it has taken the place of another user's, that goes on again.
+    pub async fn note_left_before_history(
+        self: &Arc<Self>,
+        plain: Arc<dyn PlainJoins>,
+        room_id: &RoomId,
+        user: &str,
+    ) -> Result<(), JoinError> {
+        let Ok(join) = self.get(room_id) else { return Ok(()) };
+        let is_users = |it: &SavedJoin| it.status.user == user;
+        if join.read(|it| it.replaced.iter().any(is_users)) == Some(true) {
+            join.save(|saved| saved.replaced.retain(|it| !is_users(it))).await?;
+        }
+        if self.awaiting_history(room_id, user).await?.is_none() {
+            return Ok(());
+        }
+        let mut replaced = join.read(|it| it.replaced.clone()).unwrap_or_default();
+        let Some(mut earlier) = replaced.pop() else { return self.forget(room_id).await };
+        earlier.replaced = replaced;
+        let _no_other_join = self.deleting.write().await;
+        if !self.latest(room_id).is_ok_and(|it| Arc::ptr_eq(&it, &join)) {
+            return Err(JobError::unavailable("another join of that room is under way").into());
+        }
+        join.update(|it| it.status.error = Some("the user has left".into()));
+        join.ended.cancel();
+        self.take_up(plain, earlier.clone());
+        Ok(self.parts.records.run(move |records| earlier.store(records)).await?)
+    }
+
+    /// Whether the user of an unverified join is still in the room, unless the server that took it says otherwise.
+    /// That server gives a removed one no history, so nothing else would tell.
+    pub(super) async fn may_still_stand(&self, saved: &SavedJoin) -> Result<bool, JobError> {
+        let (join, _) = saved.events()?;
+        let asking = client::cited_by_leave(&self.parts.client, &saved.status.sender, &join);
+        Ok(match timeout(Timers::DEFAULT.feed.member_stale, asking).await {
+            Ok(Ok(cited)) => cited.auth_events.contains(&join.id()),
+            Ok(Err(ClientError::Refused(refusal))) => refusal.status != 403,
+            _ => true,
+        })
+    }
+
+    /// The rooms in which a user's join may be pending.
     pub fn unfinished_by(&self, user: &str) -> Vec<RoomId> {
         let own = self.all().into_iter().filter(|it| it.user == user).map(|it| it.room_id.clone());
         own.filter(|it| self.unfinished(it).is_some()).collect()

@@ -53,6 +53,9 @@ pub struct SavedJoin {
     /// Whether this join or an earlier one was refuted or lost, so that the next takes no notary's word.
     #[serde(default)]
     pub(super) distrusts_notaries: bool,
+    /// While it is unverified: other users' unverified joins whose place it has taken, the oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) replaced: Vec<SavedJoin>,
 }
 
 impl SavedJoin {
@@ -70,6 +73,7 @@ impl SavedJoin {
             notary_appointments: None,
             contested: None,
             distrusts_notaries: false,
+            replaced: Vec::new(),
         }
     }
 
@@ -145,11 +149,22 @@ impl SavedJoin {
         true
     }
 
+    /// Remembers the users that an `earlier` join has brought into the room, since nothing else shows them yet.
+    pub(super) fn take_place_of(&mut self, mut earlier: Self) {
+        if self.status.is_unverified() && earlier.status.is_unverified() {
+            self.replaced = std::mem::take(&mut earlier.replaced);
+            self.replaced.push(earlier);
+            self.replaced.retain(|it| it.status.user != self.status.user);
+            self.replaced.drain(..self.replaced.len().saturating_sub(MAX_CONTACTS));
+        }
+    }
+
     /// Takes a finished join back to before its history came.
     pub(super) fn rewind(&mut self) {
         let is_verified = matches!(&*self.status.basis, "witnesses" | "history");
         self.status.stage = if is_verified { Stage::Verified } else { Stage::Unverified };
         (self.status.entries_fetched, self.status.events_fetched) = (0, 0);
+        self.replaced.clear();
     }
 
     /// The join event and the create event.

@@ -143,6 +143,7 @@ impl NewJoin {
             }
         };
         saved.distrusts_notaries = distrusts_notaries;
+        earlier.iter().filter_map(|it| it.saved()).for_each(|it| saved.take_place_of(it));
         saved.status.elapsed_ms = join.elapsed_ms();
         let _no_deletion = joins.deleting.read().await;
         joins.undelete(&join.room_id).await?;

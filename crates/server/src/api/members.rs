@@ -146,9 +146,14 @@ pub(super) async fn change_to(
     // The leave is made, refused or owed, unless this server wants the request again.
     if is_leave
         && changed.as_ref().err().is_none_or(|it| it.status == 502 || it.retry_after().is_none())
-        && server.joins.awaiting_history(room_id, user_id).await?.is_some()
     {
-        server.joins.forget(room_id).await?;
+        let plain = Arc::new(server.matrix.clone());
+        let had_join = server.joins.awaiting_history(room_id, user_id).await?.is_some();
+        server.joins.note_left_before_history(plain, room_id, user_id).await?;
+        // Otherwise a replica would hand the join back after a lost disk.
+        if had_join && changed.is_err() {
+            server.replicas().save_records(None).await?;
+        }
     }
     let (event, room_state) =
         changed.map_err(|error| match may_have_joined && error.status.is_server_error() {

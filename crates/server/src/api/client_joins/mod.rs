@@ -11,7 +11,7 @@ use roomstate_event::{RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 use roomstate_matrix::{Change, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
-use roomstate_node::rooms::remaining_without_us;
+use roomstate_node::rooms::{Act, remaining_without_us, require_current};
 use roomstate_node::{Draft, Priority, errors};
 use roomstate_protocol::Timers;
 use roomstate_users::JoinBasis;
@@ -131,7 +131,15 @@ pub(super) async fn join(
         contacts
             .extend((contacts.len() < MAX_CONTACTS && !contacts.contains(&name)).then_some(name));
     }
-    let is_made = match is_in_room {
+    // Our copy lacks a removal that was made behind a gap, and sends are refused for that.
+    let refusing = server.rooms.context().hearings.refusing(&room_id);
+    let may_be_removed = async || {
+        let (Some(room), draft) = (&held, draft.clone()) else { return false };
+        let check = move |room: &mut _| require_current(room, Act::Send(&draft));
+        contacts.iter().any(|it| refusing.contains(it))
+            && room.run(Priority::Join, check).await.is_err()
+    };
+    let is_made = match is_in_room && !may_be_removed().await {
         true => match send_event(&server, &room_id, draft.clone(), None, false).await {
             // Another server may be able to authorise a restricted join.
             Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
@@ -145,7 +153,8 @@ pub(super) async fn join(
         },
         false => {
             let attempt = Attempt::begin(&server, &room_id, &draft, &contacts).await?;
-            let mut met = Vec::new();
+            let (mut met, was_young) =
+                (Vec::new(), server.matrix.has_young_invite(&room_id, &draft.sender));
             let mut outcome =
                 join_as_newcomer(&server, &room_id, &draft, (&contacts, &mut met)).await;
             // An invite is shown once we have signed it, which is before its server puts it into the room.
@@ -157,7 +166,12 @@ pub(super) async fn join(
             }
             let attempt = attempt.with_contacts(&server, met).await?;
             server.spawn(finish_if_taken(server.clone(), attempt));
-            outcome?
+            match outcome {
+                Err(refusal) if was_young && refusal.status == 403 => {
+                    return Err(errors::unavailable("that invite may not be in the room yet"));
+                }
+                outcome => outcome?,
+            }
         }
     };
     if !is_made {

@@ -1,0 +1,106 @@
+"""Kicks that a Synapse makes while the kicked user's server is fetching the room, or is down."""
+import threading
+import time
+from urllib.parse import unquote
+
+from lib.clients import Person, homeserver
+from lib.federation import escape
+from lib.gaps import Home, start_together
+from lib.members import Front, Links
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    within,
+)
+
+
+@set_up()
+def sam_and_ada(home, server):
+    start_together(home, server)
+    sam = Person(home, "sam", register=False)
+    sam.token = home.register("sam")
+    return sam, Person(server, "ada")
+
+
+def join(ada, room, sam):
+    return ada.ask("POST", f"join/{escape(room)}", {}, server_name=sam.server.name)
+
+
+def require_way_back(ada, room, sam):
+    def check():
+        reply, found = join(ada, room, sam), sam.membership(room, ada)
+        require(reply.status == 200 and found == "join", f"Synapse has her as {found}, and her join gets {reply}")
+    eventually(30, check)
+
+
+def kick_during_a_slow_page(is_answered_first):
+    with set_up():
+        links, may_come = Links(), threading.Event()
+        home, server = Home(), homeserver("A", links=links)
+
+        def delay_history(endpoint, _, forward):
+            answer = is_answered_first and forward()
+            unquote(endpoint)[0] == "!" and may_come.wait(15)
+            return answer or forward()
+        Front(links, server, home).meddle = delay_history
+        sam, ada = sam_and_ada(home, server)
+        joining = Background(join, ada, room := sam.create(), sam)
+        require(within(30, lambda: sam.membership(room, ada) == "join"), "Synapse does not take the join")
+        time.sleep(1)
+        if CONTROL:
+            may_come.set(), joining.result(), sam.await_event(room, ada.say(room))
+        sam.do(room, "kick", ada)
+        time.sleep(3)
+        may_come.set(), joining.result()
+    require_way_back(ada, room, sam)
+
+
+@must_hold
+def user_kicked_while_the_last_page_travels_can_join_again():
+    """The room's only page of history is slow on its way, and Sam kicks Ada meanwhile. In the control he waits until she has it."""
+    kick_during_a_slow_page(is_answered_first=True)
+
+
+@must_hold
+def user_kicked_before_the_history_is_given_can_join_again():
+    """As above, but it is the request that is slow, so Synapse refuses it."""
+    kick_during_a_slow_page(is_answered_first=False)
+
+
+@set_up()
+def kick_during_an_outage():
+    sam, ada = sam_and_ada(Home(), homeserver("A"))
+    ada.join(room := sam.create(), sam.server)
+    sam.await_event(room, ada.say(room))
+    CONTROL or ada.server.kill()
+    sam.say(room), sam.do(room, "kick", ada), sam.say(room)
+    time.sleep(3)
+    if not CONTROL:
+        sam.server.stop(), sam.server.start(), ada.server.start()
+    time.sleep(10)
+    return ada, room, sam
+
+
+@must_hold
+def user_kicked_during_an_outage_can_join_again():
+    """While Ada's server is down, Sam speaks, kicks her and speaks again. In the control her server is up."""
+    require_way_back(*kick_during_an_outage())
+
+
+def user_kicked_during_an_outage_can_leave():
+    """As above, but she wants the room off her list."""
+    ada, room, _ = kick_during_an_outage()
+
+    def check():
+        reply = ada.ask_in(room, "POST", "leave", {})
+        require(room not in ada.ok("GET", "joined_rooms")["joined_rooms"], f"she keeps the room, and her leave gets {reply}")
+    eventually(15, check)
+
+
+run([user_kicked_while_the_last_page_travels_can_join_again, user_kicked_before_the_history_is_given_can_join_again,
+     user_kicked_during_an_outage_can_join_again, user_kicked_during_an_outage_can_leave], seconds=240)
