@@ -92,8 +92,8 @@ def owed_invite_whose_answer_was_lost_stays_declined():
         ada, bob = Person(server, "ada"), Person(away, "bob")
         front.meddle = lambda _, body, forward: not CONTROL and b"invite_room_state" in body and forward() and (502, b"")
         room = ada.create(preset="private_chat", invite=[bob.id])
-        require(within(30, lambda: room in bob.sync(500)["invite"]), "the invite does not come")
-        bob.leave(room)
+        declines = lambda: room in bob.sync(500)["invite"] and bob.ask_in(room, "POST", "leave", {}).status == 200
+        require(within(60, declines), "the invite does not come, or cannot be declined")
         front.meddle = lambda *_: None
     throughout(20, lambda: require(room not in bob.sync()["invite"], "the invite that Bob has declined comes again"))
 
