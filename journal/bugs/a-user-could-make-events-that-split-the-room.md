@@ -42,7 +42,7 @@ so no member can have anybody else kicked. Beyond 256 such events in a room ther
 **Still open.**
 
 - A room whose highest user is not ours: `power-levels-that-synapse-redacts-split-no-room`. Or is a member's: `member-sends-redacted-power-levels-again`.
-- A public room. The kick cannot cite a join that is rejected here, so any merge on Synapse would apply that join after it.
+- A public room: `invite-under-redacted-power-levels-splits-no-public-room`. The kick cannot cite a join that is rejected here, so any merge on Synapse would apply that join after it.
 - A change of the levels that comes before ours: `edit-of-redacted-notification-levels-during-an-outage-splits-no-room`. All of Synapse's later events cite it, and no event of ours can be allowed on both sides and replace it there.
 
 Synapse judges that invite by whether the redaction had arrived, so two Synapses can differ too. No function of an event's ancestors agrees with both.

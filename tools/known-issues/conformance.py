@@ -291,6 +291,11 @@ def power_levels_that_synapse_redacts_are_sent_again():
     invite_under_redacted_levels(awaits_new_levels=True)
 
 
+def invite_under_redacted_power_levels_splits_no_public_room():
+    """Like the next, in a public room."""
+    invite_under_redacted_levels(is_down=not CONTROL, preset="public_chat")
+
+
 @must_hold
 def invite_under_redacted_power_levels_during_an_outage_splits_no_room():
     """Like the next, but A is down meanwhile, and so gets the invite before it can send the levels again."""
@@ -326,11 +331,11 @@ def power_levels_that_were_redacted_during_a_restart_are_sent_again():
     require(within(60, lambda: "invite" in sam.ok_in(room, "GET", "state/m.room.power_levels/")), "Synapse keeps the redacted power levels")
 
 
-def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False, is_down=False):
+def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False, is_down=False, preset="private_chat"):
     with set_up():
         a, s = homeserver("A").start(), synapse()
         ada, sam, friend = person(a, "ada"), person(s, "sam"), person(s, "friend")
-        room = ada.create(room_version="10", preset="private_chat", invite=[sam.id], power_level_content_override={"invite": 100})
+        room = ada.create(room_version="10", preset=preset, invite=[sam.id], power_level_content_override={"invite": 100})
         sam.join(room, a)
         levels = ada.set_level(room, sam, 50)
         levels, message = ada.set_level(room, ada, 0) if is_outranked else levels, ada.say(room)
@@ -355,6 +360,7 @@ def invite_under_redacted_levels(is_outranked=False, awaits_new_levels=False, is
 
 run([power_levels_that_synapse_redacts_are_sent_again, invite_right_after_redacted_power_levels_splits_no_room,
      invite_under_redacted_power_levels_during_an_outage_splits_no_room, power_levels_that_were_redacted_during_a_restart_are_sent_again,
+     invite_under_redacted_power_levels_splits_no_public_room,
      invite_by_synapse_ends_with_a_third_server_s_ban, power_levels_that_synapse_redacts_split_no_room,
      redacted_acl_shuts_nobody_out, redacted_power_levels_split_no_room, acl_without_allow_can_be_mended,
      declined_invite_ends_for_the_client, alias_outlasts_its_server_s_users, returning_client_learns_of_a_ban,
