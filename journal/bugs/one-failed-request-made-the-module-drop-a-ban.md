@@ -22,3 +22,6 @@
 
 No fix exists without that. In one run the gap has a ban, and in the other only messages. If the witnesses never get it and the contact gives the same state in both, the module sees the same. It must finish in the second, and so finishes without the ban in the first.
 Keeping the bans from the contact's first answer would pass the scenario, in which it changes its story, and stop no contact that lies both times.
+
+A model that had written none of this agrees that no module can both finish and keep the ban there. But that is a choice between a wait and a wrong state, and the proof does not show that the wait is worse.
+A room that stays partial can end when a witness gets the gap, or when the operator decides. That was not built.

@@ -73,6 +73,7 @@ def returning_user_can_leave_while_the_history_is_fetched():
     eventually(30, lambda: require_leave(ada, room))
 
 
+@must_hold
 def owed_leave_is_made_although_another_user_has_joined():
     """Synapse goes down while Ada's server fetches the history, and she leaves. When it is back, Bob, of her server, joins.
     In the control he does not."""

@@ -18,7 +18,7 @@ from lib.scenarios import (
 PULLING = {"/log", "/packed", "/chunk"}
 
 
-def lose_before_the_history(shut_out, join_rule="public", contact_vanishes=False):
+def lose_before_the_history(shut_out, join_rule="public", contact_vanishes=False, patience_s=120):
     """Returns the newcomer's client, once it has been told where it is, with the room and the moderator."""
     links, servers = Links(), [Server("A"), Server("B"), homeserver("N")]
     contact, moderator, newcomer = servers
@@ -53,7 +53,7 @@ def lose_before_the_history(shut_out, join_rule="public", contact_vanishes=False
         require((reply := nia.ask("GET", "joined_rooms")).status == 200 and (room.encode() in reply.body) == CONTROL, f"the list is {reply}")
         # A is the room's only notary, and the operator's message needs one.
         require((reply := try_send(newcomer, room, {"body": "hello"})).status not in BUSY or contact_vanishes, f"the operator's message gets {reply}")
-    eventually(120, check)
+    eventually(patience_s, check)
     return nia, room, moderator
 
 
@@ -72,7 +72,7 @@ def let_in_again(nia, room, moderator):
 def join_that_loses_to_a_ban_before_its_history_has_come_ends():
     """A newcomer joins through A, while B bans it beyond a partition. It can fetch the room only after the heal.
     Its user must be told that it is out, and not to wait. After an unban it can join. In the control nobody bans it."""
-    let_in_again(*lose_before_the_history(ban))
+    let_in_again(*lose_before_the_history(ban, patience_s=80))
 
 
 @must_hold
