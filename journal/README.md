@@ -961,3 +961,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A moved folder and its original forgot each other](bugs/a-moved-folder-and-its-original-forgot-each-other.md).
 - [A join never ended a replica's second deletion from before an upgrade](bugs/a-join-ended-no-second-deletion-from-before-an-upgrade.md).
 - [A stranger gets the power that was given to a lost account's name](bugs/a-stranger-gets-a-lost-name-s-power.md).
+- [The record of a new join goes with the joiner's disk](bugs/a-rejoin-went-with-the-joiner-s-disk.md).

@@ -12,4 +12,6 @@
 
 **Cost.** More deletions need `--force` while other servers are down.
 
+**What failed.** At first the unmet servers were not asked once those residents had all deleted the room, and that scenario failed in three runs of ten.
+
 **Still open.** A member whose membership has ended asks nobody. Its witnesses may refuse it for good, so that the same question would refuse most such deletions.

@@ -94,8 +94,12 @@ impl Syncing {
         let mut owed =
             unshown_by(of_mirror, Holders::OfMirror { taken, former_replicas }).await?.events();
         // A resident without a user guards only its replicas' events, so it may be the next to delete ours.
-        if with_users != residents {
-            owed.extend(unshown_by(with_users, Holders::Residents).await?.events());
+        if with_users != residents && !with_users.is_empty() {
+            let unshown = match unshown_by(with_users.clone(), Holders::Residents).await? {
+                Unshown::NoHolder => unshown_by(&with_users | &unmet, Holders::Unmet).await?,
+                unshown => unshown,
+            };
+            owed.extend(unshown.events());
         }
         owed.extend(match unshown_by(residents.clone(), Holders::Residents).await? {
             // One that we have not met may be the only one that still holds the room.
