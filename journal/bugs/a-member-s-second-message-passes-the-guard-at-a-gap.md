@@ -13,3 +13,9 @@ When a member becomes a resident, its room puts the outbox to the same guard. No
 **Test.** The scenarios of `tools/known-issues/members_beyond_gaps.py`, and `member-s-ban-gets-past-its-own-messages-that-are-put-off`.
 
 **Cost.** A send makes one more commit on the member before it is acknowledged. Marking only events that were put off would spare that, but would miss a member that is killed while its witness is silent. `deliver` has a new optional field, and a member or a witness of an earlier version behaves as before.
+
+**A ban behind a message.** A model that tested this fix found that beyond a crossed gap, a ban still took an earlier message past the guard: it passed because its parent was not stored yet.
+There each event is now guarded in turn. The scenario is `member-s-ban-behind-a-message-beyond-a-gap-undoes-no-join`.
+
+**A false refusal.** The same model found that a restarted member took its unacknowledged events for ones that no witness has. When its membership ended, their retries were told that they were refused, although the room had them.
+They stay owed again, as before this fix. The scenario is `retry-after-a-crash-and-a-new-join-is-not-refused`.

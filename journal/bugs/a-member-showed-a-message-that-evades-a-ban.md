@@ -32,7 +32,10 @@ Hiding on suspicion would hide honest messages instead, and tell every reader `l
 
 **Test.** `member-shows-no-message-that-evades-a-ban-beyond-a-gap` and `member-shows-no-message-that-evades-a-ban-within-a-gap`.
 
-**Cost.** One more search of 512 entries for a frame with a restriction, and of up to 2,048 for a page. Beside a gap, the ban of a user who has spoken lately takes two more round trips, and does not come while the witnesses are silent.
+**Cost.** One more search of 512 entries for a frame with a restriction, and of up to 2,048 for a page. Beside a gap, the ban of a user who has spoken lately takes two more round trips.
+
+**What this fix got wrong.** A model that tested it found two bugs. While the witnesses were out of reach, their failure ended the whole feed at such a ban. Now that user's doubtful messages are hidden until the second look (`member-that-reaches-only-its-feeder-catches-up-past-a-ban`).
+And an old kick in a page of a gap hid what its user, who had long come back, said meanwhile. A page's restrictions no longer judge what the feed appends (`old-kick-in-a-gap-hides-no-new-message`).
 While the ban itself still lies in the gap, the state has it and the timeline has the message. The member says `has_gap` then.
 
 ## Without a gap

@@ -10,7 +10,7 @@
 
 **Test.** The scenarios in `tools/known-issues/last_holders.py`. `former-member-s-deletion-destroys-no-event-that-its-witness-has-lost` is expected to fail.
 
-**Cost.** More deletions need `--force` while other servers are down.
+**Cost.** More deletions need `--force` while other servers are down, and so does a member's whose witnesses have left the room (`member-deletes-a-room-that-its-witness-has-left`, which is expected to fail).
 
 **What failed.** At first the unmet servers were not asked once those residents had all deleted the room, and that scenario failed in three runs of ten.
 

@@ -1,4 +1,7 @@
 """A member whose witness has crossed a gap."""
+import signal
+import time
+
 from lib.clients import become_member
 from lib.federation import in_room
 from lib.gaps import (
@@ -111,6 +114,21 @@ def member_that_becomes_a_resident_beyond_a_gap_speaks_and_undoes_no_join():
     return scene.require_join_to_last(replies[:2])
 
 
-run([member_speaks_again_beyond_a_gap, member_s_second_message_behind_a_gap_undoes_no_join, member_s_messages_at_once_beyond_a_gap_undo_no_join,
+@must_hold
+def member_s_ban_behind_a_message_beyond_a_gap_undoes_no_join():
+    """Once the gap is crossed, the witness pauses for a moment. The member's user writes a message, and bans a stranger. The control has a second message."""
+    scene = Scene()
+    scene.cross()
+    ban = {"sender": scene.member.user, "user_id": "@stranger:elsewhere.invalid", "membership": "ban"}
+    scene.witness.process.send_signal(signal.SIGSTOP)
+    sends = [Background(scene.member.try_to_say, scene.room)]
+    time.sleep(0.5)
+    sends.append(Background(lambda: scene.member.try_to_say(scene.room, "more") if CONTROL else scene.member.call(in_room(scene.room, "membership"), ban)))
+    time.sleep(2)
+    scene.witness.process.send_signal(signal.SIGCONT)
+    return scene.require_join_to_last([it.result() for it in sends])
+
+
+run([member_s_ban_behind_a_message_beyond_a_gap_undoes_no_join, member_speaks_again_beyond_a_gap, member_s_second_message_behind_a_gap_undoes_no_join, member_s_messages_at_once_beyond_a_gap_undo_no_join,
      restarted_member_s_message_behind_a_gap_undoes_no_join, member_s_ban_beyond_a_gap_undoes_no_join,
      member_that_becomes_a_resident_beyond_a_gap_speaks_and_undoes_no_join], seconds=240)

@@ -17,6 +17,10 @@ struct HasPutOff(bool);
 /// How many of a member's events, from the first on, need not pass [`require_no_reset`]. So many may have been
 /// `acknowledged`. A restriction that passes takes the others along, since its own fork is the same as theirs.
 pub(crate) fn unguarded(room: &mut LiveRoom, events: &[&Pdu], acknowledged: usize) -> usize {
+    // There a restriction is refused like any event, which cannot be judged before its parents are stored.
+    if is_beyond_gap(room).unwrap_or(true) {
+        return acknowledged;
+    }
     let mut passes = |event: &Pdu| {
         restricts(event)
             && room.present().check(event).is_ok()
@@ -37,17 +41,20 @@ pub(crate) fn require_no_reset(room: &mut LiveRoom, event: &Pdu) -> Result<(), J
     if !has_had_gap || event.prev_events().iter().any(|id| room.position(id).is_none()) {
         return Ok(());
     }
-    let present = room.present().parents()?;
-    let is_beyond_gap =
-        present.iter().filter_map(|id| room.position(id)).any(|it| room.is_assumed_at(it));
-    if restricts(event) && !is_beyond_gap {
+    if restricts(event) && !is_beyond_gap(room)? {
         return Ok(());
     }
-    let heads = [&present, event.prev_events()].concat();
+    let heads = [&room.present().parents()?, event.prev_events()].concat();
     match !room.is_merge_above(&heads, MAX_NEW_CONFLICT)? && fork_resets(room, event)? {
         true => Err(JobError::forbidden(
             "it would undo changes that your server has not seen yet. If that lasts, its operator can join the room again as a resident, with `assume.from`",
         )),
         false => Ok(()),
     }
+}
+
+/// Whether new events would build on an assumed state.
+fn is_beyond_gap(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let present = room.present().parents()?;
+    Ok(present.iter().filter_map(|id| room.position(id)).any(|it| room.is_assumed_at(it)))
 }

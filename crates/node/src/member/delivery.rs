@@ -16,7 +16,7 @@ use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::ending::Successor;
-use super::outgoing::{Commitment, Outgoing, acknowledged, committed};
+use super::outgoing::{Commitment, Outgoing, acknowledged, committed, perhaps_in_room};
 use super::progress::{OUTBOX, OWED};
 use super::quorum::Requests;
 use super::{Inner, Member, MemberError, TIMERS, View, own_copies, own_joins, transactions};
@@ -351,7 +351,7 @@ pub(super) fn leave_over(
         matches!(successor, Successor::JoinOf(user) if user != it.pdu.sender())
             && view.progress.ending.is_none()
     };
-    let saved = acknowledged(&view.outbox);
+    let saved = perhaps_in_room(&view.outbox);
     let staying = view.outbox[saved..].iter().take_while(has_stayed).count();
     let (events, unsaved) = view.outbox.split_at(saved + staying);
     for Outgoing { pdu, .. } in unsaved {

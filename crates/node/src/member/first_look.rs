@@ -1,7 +1,7 @@
 //! Finding the stored messages that evade a restriction before that is shown, where the timeline alone cannot tell.
 //!
 //! With a gap between the two, a member has the same events whether or not the restriction descends from the message.
-//! So the restriction waits for the witnesses, and no reader does.
+//! So the restriction waits for the witnesses' answer or failure, and no reader does.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -77,10 +77,15 @@ impl Member {
                 return Ok(BTreeSet::new());
             }
             let unsure = Vec::from_iter(&messages - &sure);
-            let earlier = self.older_than_gap(&unsure, &[restriction.id()]).await?;
+            // Without an answer all are hidden until the second look, or the whole feed would stop here.
+            let earlier =
+                self.older_than_gap(&unsure, &[restriction.id()]).await.unwrap_or_default();
             Ok::<_, MemberError>(&messages - &earlier)
         };
         let evaders = stream::iter(open).map(ask).buffered(QUESTIONS_AT_ONCE).try_concat().await?;
+        // A page's restrictions precede the heads, so what the feed appends meanwhile has been judged by them.
+        let restrictions =
+            if matches!(place, Place::Gap { .. }) { Vec::new() } else { restrictions };
         Ok(FirstLook { evaders, restrictions, end })
     }
 

@@ -10,11 +10,13 @@ pub(super) struct Outgoing {
     pub saved_by: Vec<ServerName>,
     /// Whether it is from an earlier run, which may have acknowledged it.
     is_restored: bool,
+    /// Whether it is from an earlier run at all, which may have sent it without getting a receipt.
+    is_from_earlier_run: bool,
 }
 
 impl Outgoing {
     pub fn new(pdu: Pdu) -> Self {
-        Self { pdu, saved_by: Vec::new(), is_restored: false }
+        Self { pdu, saved_by: Vec::new(), is_restored: false, is_from_earlier_run: false }
     }
 
     pub fn saved(pdu: Pdu, by: ServerName) -> Self {
@@ -34,7 +36,11 @@ impl Outgoing {
         events.sort_by_key(Pdu::origin_server_ts);
         let mut outbox = Vec::new();
         while let Some(first) = events.iter().position(|event| is_first(event, &events)) {
-            outbox.push(Self { is_restored: true, ..Self::new(events.remove(first)) });
+            outbox.push(Self {
+                is_restored: true,
+                is_from_earlier_run: true,
+                ..Self::new(events.remove(first))
+            });
         }
         outbox
     }
@@ -71,6 +77,12 @@ pub(super) fn reopen(events: Vec<Pdu>, first_unsaved: Option<EventId>) -> Vec<Ou
     let unsaved = outbox.iter_mut().skip_while(|it| Some(it.pdu.id()) != first_unsaved);
     unsaved.for_each(|it| it.is_restored = false);
     outbox
+}
+
+/// How many events, from the first on, must not be called refused: a witness may have them.
+pub(super) fn perhaps_in_room(outbox: &[Outgoing]) -> usize {
+    let last = outbox.iter().rposition(|it| it.may_be_saved() || it.is_from_earlier_run);
+    last.map_or(0, |last| last + 1)
 }
 
 /// How many events, from the first on, may have been acknowledged.
