@@ -1,7 +1,7 @@
 //! Ending the replicas' refusal of a deleted room that one of them has joined, or none could save a copy of its
 //! events. [`rejoins`] has the rule.
 
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_store::rejoins;
 
 use super::{Replicas, records};
@@ -18,7 +18,7 @@ impl Replicas {
         if names.is_empty() {
             return Ok(was_deleted);
         }
-        let is_rejoin = self.store_rejoin(room_id).await? || was_deleted;
+        let is_rejoin = self.store_rejoin(room_id, names.clone()).await? || was_deleted;
         if is_rejoin {
             self.reread_room_lists();
         }
@@ -27,16 +27,20 @@ impl Replicas {
             let (replicas, room_id) = (self.clone(), room_id.clone());
             self.0.context.stop.spawn(async move {
                 if records::take_changed_rows(&replicas, &name).await.is_ok() {
-                    // A failure stops the server.
-                    let _ = replicas.store_rejoin(&room_id).await;
+                    // The others may have deleted the room again by now. A failure stops the server.
+                    let _ = replicas.store_rejoin(&room_id, vec![name]).await;
                 }
             });
         }
         Ok(is_rejoin)
     }
 
-    async fn store_rejoin(&self, room_id: &RoomId) -> Result<bool, JobError> {
-        let (room_id, names) = (room_id.clone(), self.0.context.settings.replica_names());
+    async fn store_rejoin(
+        &self,
+        room_id: &RoomId,
+        names: Vec<ServerName>,
+    ) -> Result<bool, JobError> {
+        let room_id = room_id.clone();
         self.0.context.records.run(move |it| rejoins::note(it, &room_id, &names)).await
     }
 }
