@@ -317,6 +317,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A returning replica raised a loss again that the operator had accepted](bugs/a-returning-replica-raised-an-accepted-loss-again.md).
 - [After a rollback, the earlier program refuses clients' sync tokens](bugs/the-earlier-program-refuses-sync-tokens.md).
 - [A new join missed a replica's deletion, or undid a later one](bugs/a-new-join-missed-a-replica-s-deletion-or-undid-a-later-one.md).
+- [A hung replica's late answer brought back a room that another replica had deleted](bugs/a-hung-replica-s-late-answer-undid-a-deletion.md).
 - [Amid an upgrade, a replica's old machine was no known loss](bugs/an-earlier-replica-noticed-no-old-machine.md).
 - [A folder that was copied off a full disk stayed current](bugs/a-folder-copied-off-a-full-disk-stayed-current.md).
 - [Read-only notes were not even read, so an old folder passed for current](bugs/read-only-notes-were-not-read.md).

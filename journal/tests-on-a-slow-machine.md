@@ -82,4 +82,4 @@ Each reading of a stored ban went over its 6,000 fields three times, only to fin
 ## Two pauses in scenarios
 
 - `restored-room-outlasts-the-upgrade` needs a replica that has heard of no disk later than the backup's, and trusted a pause of 4 s. It now compares the replica's record before the backup and after its stop, and tries another room if they differ.
-- `vanished-ban-pins-no-member-whose-first-copy-has-failed` gave the member 20 s. Its third try comes after about 11 s, and its fourth after 20. The holders now stay until the member has the copy, for 90 s at most.
+- `vanished-ban-pins-no-member-whose-first-copy-has-failed` gave the member 20 s. Its third try comes after about 11 s, and its fourth after 20. Letting the holders stay for up to 90 s was tried and undone, since a slower retry would then pass.

@@ -20,7 +20,7 @@
 
 **What failed.** We then tried it: without the deadline that scenario holds, since the room stays partial. The test above no longer ends. Any member can send an event whose parent it keeps from the witnesses, so any member could keep the room partial for ever, also under `unverifiable: refuse`.
 
-No fix exists without that. In one run the gap has a ban, and in the other only messages. If the witnesses never get it and the contact gives the same state in both, the module sees the same. It must finish in the second, and so finishes without the ban in the first.
+No module can both finish and keep the ban. A reviewer saw a fix that is left to try: to stay partial only under `unverifiable: refuse`. In one run the gap has a ban, and in the other only messages. If the witnesses never get it and the contact gives the same state in both, the module sees the same. It must finish in the second, and so finishes without the ban in the first.
 Keeping the bans from the contact's first answer would pass the scenario, in which it changes its story, and stop no contact that lies both times.
 
 A model that had written none of this agrees that no module can both finish and keep the ban there. But that is a choice between a wait and a wrong state, and the proof does not show that the wait is worse.

@@ -1,8 +1,8 @@
 """A branch vanishes with its only holders, after a member has moved to it."""
 import time
 
-from lib.federation import escape, in_room, require_alike
-from lib.joins import NotarisedRoom, files_with
+from lib.federation import in_room, require_alike
+from lib.joins import NotarisedRoom
 from lib.members import Front, Room
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
@@ -18,15 +18,12 @@ def far_side(room, member):
     return feeder
 
 
-def follow_after_a_vanished_ban(room, member, membership="ban", awaits_copy=False):
+def follow_after_a_vanished_ban(room, member, membership="ban"):
     feeder = far_side(room, member)
     with set_up():
-        change = feeder.set_membership(room.id, user := f"@other:{feeder.name}", membership)
+        feeder.set_membership(room.id, user := f"@other:{feeder.name}", membership)
         eventually(40, lambda: require(member.membership(room.id, user) == membership, f"the member lacks the {membership}"))
         time.sleep(20)
-        if awaits_copy:
-            signatures = feeder.ok("an event", in_room(room.id, f"events/{escape(change)}")).json["signatures"]
-            within(70, lambda: files_with(member, *signatures[feeder.name].values()))
         for server in feeder, room.witnesses[1], member:
             server.kill()
     member.start()
@@ -46,9 +43,8 @@ def vanished_ban_pins_no_member_of_notaries():
 
 @must_hold
 def vanished_ban_pins_no_member_whose_first_copy_has_failed():
-    """The same with a threshold of one of three witnesses. Each holder is too busy for `backfill` for five seconds, and they stay
-    until the member has had time to ask again. In the control none is busy."""
-    follow_beside_busy_holders(5, awaits_copy=True)
+    """The same with a threshold of one of three witnesses. Each holder is too busy for `backfill` for five seconds. In the control none is."""
+    follow_beside_busy_holders(5)
 
 
 def vanished_ban_pins_no_member_without_a_copy():
@@ -56,7 +52,7 @@ def vanished_ban_pins_no_member_without_a_copy():
     follow_beside_busy_holders(240)
 
 
-def follow_beside_busy_holders(busy_s, awaits_copy=False):
+def follow_beside_busy_holders(busy_s):
     room = Room("F G")
     member, first = room.newcomer(["--threshold=1"]), {}
 
@@ -65,7 +61,7 @@ def follow_beside_busy_holders(busy_s, awaits_copy=False):
             return 429, b'{"errcode":"M_LIMIT_EXCEEDED","error":"busy","retry_after_ms":1000}'
     for server in room.others[0], room.witnesses[1]:
         Front(room.links, member, server).meddle = meddle
-    follow_after_a_vanished_ban(room, member, awaits_copy=awaits_copy)
+    follow_after_a_vanished_ban(room, member)
 
 
 def member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished():
