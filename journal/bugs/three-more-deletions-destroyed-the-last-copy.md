@@ -14,4 +14,7 @@
 
 **What failed.** At first the unmet servers were not asked once those residents had all deleted the room, and that scenario failed in three runs of ten.
 
+A model that tested this fix found that a member asked only about events that its heads lead to, and counted no notice of a kick. It now offers its outbox and its owed events too (`member-s-deletion-destroys-no-event-that-waits-on-a-restored-witness`), and counts notices, which has no test.
+It also showed the price of distrusting silent servers: `last-resident-deletes-a-room-while-two-members-are-down` is expected to fail.
+
 **Still open.** A member whose membership has ended asks nobody. Its witnesses may refuse it for good, so that the same question would refuse most such deletions.

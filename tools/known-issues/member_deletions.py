@@ -1,10 +1,11 @@
 """Unforced deletions on a member server."""
+import signal
 import time
 
 from lib.clients import become_member
 from lib.federation import require_alike, start_all
 from lib.operating import Operated
-from lib.scenarios import CONTROL, eventually, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
 
 
 def room_with_a_member():
@@ -29,4 +30,40 @@ def member_deletes_a_room_that_its_witness_has_left():
     eventually(30, lambda: member.do("delete-room", room))
 
 
-run([member_deletes_a_room_that_its_witness_has_left])
+@must_hold
+def member_s_deletion_destroys_no_event_that_waits_on_a_restored_witness():
+    """While C is down, five messages of a member are acknowledged. Its witness is put back to a backup, and is up again. The member deletes
+    the room, unforced. That must be refused, or C must get them. In the control nothing is deleted."""
+    with set_up():
+        witness, c, member, room = room_with_a_member()
+        backup = witness.backup()
+        c.stop()
+        events = [member.say(room) for _ in range(5)]
+        time.sleep(1)
+        witness.kill(), witness.unpack(backup)
+        member.process.send_signal(signal.SIGSTOP)
+        witness.launch_until_alive(), witness.do("accept-loss")
+        time.sleep(1)
+        member.process.send_signal(signal.SIGCONT)
+    if CONTROL or not member.command("delete-room", room).returncode:
+        c.start()
+        eventually(25, lambda: require(all(got := [c.event(room, it).status == 200 for it in events]),
+                                       f"acknowledged messages are on no server: {got}, {witness.rooms()[room]}"))
+
+
+def last_resident_deletes_a_room_while_two_members_are_down():
+    """A room has two residents and two members, which have been shut down. One resident deletes the room, and then the other. No server
+    that holds the room is left, so that must pass. In the control both members are up."""
+    with set_up():
+        witness, c, member, room = room_with_a_member()
+        become_member(second := Operated("N", [witness], [witness]).start(), room, c)
+        for server in member, second:
+            require_alike([witness, c], room, server.say(room))
+        time.sleep(1)
+        CONTROL or (member.stop(), second.stop())
+        c.do("delete-room", room)
+    witness.do("delete-room", room)
+
+
+run([member_deletes_a_room_that_its_witness_has_left, member_s_deletion_destroys_no_event_that_waits_on_a_restored_witness,
+     last_resident_deletes_a_room_while_two_members_are_down], seconds=240)

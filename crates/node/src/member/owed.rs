@@ -14,7 +14,7 @@ use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::delivery::{Outcome, Refusal};
-use super::outgoing::{Commitment, Outgoing};
+use super::outgoing::{Commitment, Outgoing, acknowledged};
 use super::own_copies;
 use super::progress::{OUTBOX, OWED};
 use super::{Inner, Member, MemberError, TIMERS, View};
@@ -89,11 +89,20 @@ impl Member {
         self.read(|member, database, _| own_copies::read_all(&member.create, database, OWED)).await
     }
 
-    /// Our newest event, unless enough witnesses say now that they have it: one may have lost its disk since.
+    /// One of our newest acknowledged events, unless enough witnesses say now that they have them: one may have lost its disk since.
     /// A membership that has ended has nobody to ask.
     pub async fn unsaved_event(&self) -> Result<Option<EventId>, MemberError> {
         if self.ending().is_some() {
             return Ok(None);
+        }
+        let outbox = self.view.borrow().outbox.clone();
+        let mut unconfirmed =
+            Vec::from_iter(outbox[..acknowledged(&outbox)].iter().map(|it| it.pdu.clone()));
+        unconfirmed.extend(self.owed_events().await?);
+        for events in unconfirmed.chunks(AT_ONCE) {
+            if !self.offer_together(events, &mut Receipts::new()).await? {
+                return Ok(events.last().map(Pdu::id));
+            }
         }
         let member = self.clone();
         let newest = self.services.context.records.run(move |database| {

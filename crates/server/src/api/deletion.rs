@@ -53,7 +53,11 @@ pub(super) async fn delete_room(
     // A deletion ends only the marks that it has seen.
     server.replicas().require_heard().await?;
     if let Some(member) = server.members.in_charge(&room_id).filter(|_| !force) {
-        until_none_is_owed(|| async { Ok(member.unsaved_event().await?.iter().len()) }).await?;
+        until_none_is_owed(|| async {
+            Ok(member.unsaved_event().await?.iter().len()
+                + server.matrix.owed_notices(&room_id).await?.len())
+        })
+        .await?;
     }
     let mut closed = None;
     if let Some(room) = server.rooms.get(&room_id).filter(|_| !force) {
