@@ -963,3 +963,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A join never ended a replica's second deletion from before an upgrade](bugs/a-join-ended-no-second-deletion-from-before-an-upgrade.md).
 - [A stranger gets the power that was given to a lost account's name](bugs/a-stranger-gets-a-lost-name-s-power.md).
 - [The record of a new join goes with the joiner's disk](bugs/a-rejoin-went-with-the-joiner-s-disk.md).
+- [A lagging resident's word undid a kick](bugs/a-lagging-resident-s-word-undid-a-kick.md).
+- [A withheld room stops a user's whole sync](bugs/a-withheld-room-stops-a-whole-sync.md).
+- [A kick during an acceptance got 503](bugs/a-kick-during-an-acceptance-got-503.md).
+- [Another server's refusal ended the join of a room that was made here](bugs/a-stranger-s-refusal-ended-a-local-join.md).
+- [A second user who was kicked behind a gap cannot join again](bugs/a-second-kicked-user-cannot-join-again.md).

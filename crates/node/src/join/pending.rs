@@ -145,6 +145,7 @@ impl Joins {
     }
 
     /// Whether one of some contacts has such a join and its user in the room, unless some cannot tell.
+    /// The first that answers decides, since a later one may not have heard of a kick.
     pub async fn is_unverified_taken(
         &self,
         room_id: &RoomId,
@@ -152,13 +153,13 @@ impl Joins {
         via: &[ServerName],
     ) -> Option<bool> {
         let joins = saved::signed_joins(&self.parts.records, room_id, user).await.ok()?;
-        let mut questions = Vec::new();
-        for join in &joins {
-            questions.extend(via.iter().map(|name| refusals::ask(&self.parts.client, name, join)));
-        }
-        let answers = Vec::from_iter(join_all(questions).await.into_iter().map(Result::ok));
-        let is_taken = answers.contains(&Some(true));
-        (is_taken || !answers.contains(&None)).then_some(is_taken)
+        let ask_all = |join| {
+            join_all(via.iter().map(move |name| refusals::ask(&self.parts.client, name, join)))
+        };
+        let answers = join_all(Vec::from_iter(joins.iter().map(ask_all))).await;
+        let is_taken =
+            answers.iter().any(|it| it.iter().find_map(|it| it.as_ref().ok()) == Some(&true));
+        (is_taken || answers.iter().flatten().all(Result::is_ok)).then_some(is_taken)
     }
 
     fn unfinished(&self, room_id: &RoomId) -> Option<JoinStatus> {

@@ -139,7 +139,8 @@ pub(super) async fn join(
         contacts.iter().any(|it| refusing.contains(it))
             && room.run(Priority::Join, check).await.is_err()
     };
-    let is_made = match is_in_room && !may_be_removed().await {
+    let is_doubted = is_in_room && may_be_removed().await;
+    let is_made = match is_in_room && !is_doubted {
         true => match send_event(&server, &room_id, draft.clone(), None, false).await {
             // Another server may be able to authorise a restricted join.
             Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
@@ -167,7 +168,12 @@ pub(super) async fn join(
             let attempt = attempt.with_contacts(&server, met).await?;
             server.spawn(finish_if_taken(server.clone(), attempt));
             match outcome {
-                Err(refusal) if was_young && refusal.status == 403 => {
+                // A verified join has closed the invite, so a later refusal is final.
+                Err(refusal)
+                    if was_young
+                        && refusal.status == 403
+                        && !server.matrix.inviters(&room_id, &draft.sender).is_empty() =>
+                {
                     return Err(errors::unavailable("that invite may not be in the room yet"));
                 }
                 outcome => outcome?,
@@ -185,7 +191,12 @@ pub(super) async fn join(
             content,
             None,
         );
-        server.replicas().save_copies(&[joining.await?.0.to_json().into()]).await?;
+        // Our own copy has us in the room, so another server's refusal is not the last word.
+        let joined = joining.await.map_err(|error| match error.status.as_u16() {
+            403 | 404 if is_doubted => errors::unavailable(error.message),
+            _ => error,
+        })?;
+        server.replicas().save_copies(&[joined.0.to_json().into()]).await?;
     }
     Ok(basis_of(&server, &room_id))
 }
