@@ -624,6 +624,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [An event that was sent just after a withdrawal was never delivered, and left the state](bugs/an-event-sent-after-a-withdrawal-was-never-delivered.md).
 - [An event that Synapse dropped after its 200 was never sent again](bugs/an-event-that-synapse-dropped-was-never-sent-again.md).
 - [A user could make events that split the room for good](bugs/a-user-could-make-events-that-split-the-room.md).
+- [Events that nobody had asked for lifted bans, and two guards went too far](bugs/unasked-events-lifted-bans.md).
 - [An event that was overtaken twice went out without the policy server's signature](bugs/an-overtaken-event-went-out-unsigned.md).
 - [The ban of a local user who kept talking went out without the policy server's signature](bugs/a-talking-user-s-ban-went-out-unsigned.md).
 - [A user who joined just as its server's last user went was told that the server had left](bugs/a-user-who-joined-as-the-last-left-was-refused.md).

@@ -42,7 +42,7 @@ It also undid `accept-loss` by handing over the withheld parent, since the dismi
 If no demotion waited, an event was acknowledged. Synapse dropped it if it had purged its parents, and got it only once the gap was crossed.
 
 **Fix.** Any follower can claim to lack our events, so that counts only from a server whose user could stop our sends anyway, by a waiting demotion. A gap alone is not enough, since any member can make an honest Synapse build on one.
-That server is asked for its state at three events that it has had. `GET /event` would not do, since a purge leaves outliers. If it has none of them, and has one beyond the gap, sends get 503.
+That server is asked for its state at [up to four events](unasked-events-lifted-bans.md) that it has had. `GET /event` would not do, since a purge leaves outliers. If it has none of them, and has one beyond the gap, sends get 503.
 
 **Test.** The scenarios `message-behind-a-purged-gap-arrives-or-is-refused`, `refusal-behind-a-purged-gap-outlasts-a-restart-and-ends-with-the-gap` and `purge-silences-nobody-for-good`. `gap-that-a-plain-member-makes-stops-no-message` guards the other side.
 

@@ -34,6 +34,7 @@ We built the new levels on the parents of the rejected invite, so that Synapse's
 
 **Fix.** Once the levels are whole again, the same user kicks whoever has joined by such an invite. Both sides accept that. It takes a join that the kicked user's own server has signed, and that user must be out here,
 so no member can have anybody else kicked. Beyond 256 such events in a room there are no kicks. Nor is there one for a user whom Synapse may have banned, since the kick would lift that.
+It still [lifted a concurrent ban](unasked-events-lifted-bans.md), until it was backdated.
 
 **Test.** The scenarios `invite-under-redacted-power-levels-during-an-outage-splits-no-room` and `invite-right-after-redacted-power-levels-splits-no-room`.
 

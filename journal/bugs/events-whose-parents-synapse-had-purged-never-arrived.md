@@ -39,14 +39,15 @@ Synapse fetches those parents, and then takes the repeats. That also serves the 
 
 **Test.** The scenarios `events-whose-parents-a-silent-synapse-has-purged-arrive` and `last-user-s-events-whose-parents-synapse-has-purged-arrive`.
 
-**Cost.** One more request for each repeat of a dropped event. A user who has been removed sends no dummy event. Synapse would hide its late messages anyway.
+**Cost.** One more request for each repeat of a dropped event. A user who has been removed or muted sends no dummy event. Synapse would hide its late messages anyway.
 
 ## If our users may not speak
 
 We had written the same of a muted user, but Synapse takes such a user's memberships. A model that tested the connectors found that a change of name, and a reader's leave of a room for announcements, never arrived.
 
-**Fix.** A user who has been muted since sends the dummy event on the old parents, like one who has left. One who has left and could not speak there either leaves a second time, with the greater depth.
+**What was undone.** A user who had been muted since sent the dummy event on the old parents, like one who has left. One who had left and could not speak there either left a second time, with the greater depth.
+Both delivered, but [both lifted bans on Synapse](unasked-events-lifted-bans.md), which is worse.
 
-**Test.** The scenarios `muted-user-s-events-whose-parents-synapse-has-purged-arrive` and `reader-s-leave-whose-parents-synapse-has-purged-arrives`.
+**Still open.** The scenarios `muted-user-s-events-whose-parents-synapse-has-purged-arrive` and `reader-s-leave-whose-parents-synapse-has-purged-arrives`.
 
-**Still open.** A reader who stays: `reader-s-events-whose-parents-synapse-has-purged-arrive`. All that it may send is another join, and [a needless join undoes a concurrent kick](a-join-that-nobody-asked-for-undid-a-kick.md).
+So is a reader who stays: `reader-s-events-whose-parents-synapse-has-purged-arrive`. All that it may send is another join, and [a needless join undoes a concurrent kick](a-join-that-nobody-asked-for-undid-a-kick.md).

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::ClientError;
-use roomstate_node::rooms::may_have_purged;
+use roomstate_node::rooms::{last_shared_extremity, may_have_purged};
 use roomstate_node::{JobError, LiveRoom, Outcomes, Priority, RoomHandle};
 use roomstate_protocol::Timers;
 use roomstate_room::Position;
@@ -83,8 +83,8 @@ async fn ask(history: RemoteHistory<'_>, question: &Question) -> Result<bool, Cl
     Ok(true)
 }
 
-/// The newest event here that a server is not still owed, the newest such event of ours, and its own newest. A third
-/// server can keep the first from it, but not the others.
+/// The newest event here that a server is not still owed, the newest such event of ours, its own newest, and the
+/// last extremity that we have shared. A third server can keep the first from it, and a routine purge can take the next two.
 fn newest_had_by(room: &mut LiveRoom, name: &ServerName) -> Result<Vec<EventId>, JobError> {
     let (owed, mut ids) = (unshown(room, name)?, Vec::new());
     for origin in [None, Some(&*room.context.settings.name), Some(name)] {
@@ -96,5 +96,6 @@ fn newest_had_by(room: &mut LiveRoom, name: &ServerName) -> Result<Vec<EventId>,
         });
         ids.extend(newest.next().map(|it| room.id_at(it)).filter(|id| !ids.contains(id)));
     }
+    ids.extend(last_shared_extremity(room, name).filter(|id| !ids.contains(id)));
     Ok(ids)
 }

@@ -42,7 +42,7 @@ pub(super) async fn cite_dropped(
     let depth = room.run(Priority::Bulk, move |room| depth_reached(room, &name, &tips)).await?;
     if is_blind || depth < Some(event.depth()) {
         return Ok(());
-    } else if has_left || !room.run(Priority::Bulk, |room| room.present().can_merge()).await? {
+    } else if has_left {
         return fetch_parents_of(matrix, room, event, depth).await;
     }
     renew_before_merge(&matrix.author, room, id).await?;
@@ -50,7 +50,7 @@ pub(super) async fn cite_dropped(
     cite(matrix, room, harmless).await
 }
 
-/// Has the follower fetch an event's parents, if none of our users is there, or has the level, to cite the event itself.
+/// Has the follower fetch an event's parents, once none of our users is left who could cite the event itself.
 async fn fetch_parents_of(
     matrix: &Matrix,
     room: &RoomHandle,
@@ -60,8 +60,8 @@ async fn fetch_parents_of(
     let (id, line) = (event.id(), [event.prev_events(), &[event.id()]].concat());
     let is_harmless = move |room: &mut LiveRoom| Ok(harmless_among(room, line.clone())? == line);
     if room.run(Priority::Bulk, is_harmless).await? {
-        let beside = matrix.author.send_dummy_beside(room, event, depth).await?;
-        note_cited(room, vec![id, beside]).await?;
+        matrix.author.send_dummy_beside(room, event, depth).await?;
+        note_cited(room, vec![id]).await?;
     }
     Ok(())
 }

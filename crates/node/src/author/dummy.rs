@@ -12,9 +12,9 @@ use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
 use super::signer::Signer;
-use super::{Author, draft_of, uncertified};
+use super::{Author, uncertified};
 use crate::policy_server::Need;
-use crate::rooms::{idle, membership_of};
+use crate::rooms::idle;
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
@@ -52,34 +52,29 @@ impl Author {
         self.run_signing(room, (Priority::Live, true), Need::Optional, merge).await
     }
 
-    /// Sends a dummy event on the parents of an `event` whose sender has since been muted, or has left of its own accord. One
-    /// that has left, and could send no dummy event there, leaves again. The new event is deeper than `depth`.
+    /// Sends a dummy event on the parents of an `event` whose sender has left since, of its own accord. It is deeper than `depth`.
     pub async fn send_dummy_beside(
         &self,
         room: &RoomHandle,
         event: Pdu,
         depth: Option<u64>,
-    ) -> Result<EventId, JobError> {
+    ) -> Result<(), JobError> {
         room.keys().certify_own_key().await.map_err(uncertified)?;
         let send = move |room: &mut LiveRoom, signer: &mut Signer| {
             let entry = room.present().entry_in_force("m.room.member", event.sender())?;
-            let Some(entry) = entry.filter(|it| it.sender() == event.sender()) else {
+            if entry.is_none_or(|it| it.sender() != event.sender()) {
                 return Err(JobError::forbidden("that user has been removed"));
-            };
+            }
             let (state, version) = (room.state_before(&event.id())?, room.version());
-            let mut beside = |draft: Draft| {
-                let mut new = draft.on(room.room_id(), event.prev_events().into(), depth);
-                new.auth_events = room.auth_events_for(state, &new.build(version)?);
-                let new = new.build_for_sending(version)?;
-                room.check_against(state, &new).map_err(JobError::forbidden).map(|()| new)
-            };
-            let new = match beside(Draft::dummy(event.sender().into())) {
-                Err(_) if membership_of(&entry).as_deref() == Some("leave") => {
-                    beside(draft_of(&entry))
-                }
-                dummy => dummy,
-            }?;
-            signer.admit(room, new).map(|it| it.id())
+            let mut dummy = Draft::dummy(event.sender().into()).on(
+                room.room_id(),
+                event.prev_events().into(),
+                depth,
+            );
+            dummy.auth_events = room.auth_events_for(state, &dummy.build(version)?);
+            let dummy = dummy.build_for_sending(version)?;
+            room.check_against(state, &dummy).map_err(JobError::forbidden)?;
+            signer.admit(room, dummy).map(drop)
         };
         self.run_signing(room, (Priority::Live, true), Need::Optional, send).await
     }

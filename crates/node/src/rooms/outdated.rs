@@ -3,7 +3,7 @@
 //!
 //! An event on old parents makes every other server merge, which can lift a ban that has come since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::now;
@@ -162,6 +162,15 @@ fn beyond_gap_of_demoting(
     Ok(newest.filter(|_| counts))
 }
 
+/// By server, the last forward extremity that it has shown and that had resolved here.
+#[derive(Default)]
+struct SharedExtremities(BTreeMap<ServerName, EventId>);
+
+/// An event that a server has had by its own word, since the room was loaded.
+pub fn last_shared_extremity(room: &mut LiveRoom, server: &ServerName) -> Option<EventId> {
+    room.slot::<SharedExtremities>().0.0.get(server).copied()
+}
+
 /// Records what a server has shown.
 pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result<(), JobError> {
     let (time, all) = (now().time, leads(room));
@@ -171,6 +180,13 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
         || is_chosen(room, server)
         || is_in_room(room, server)?
             && (all.len() < MAX_LEADS || demoting_servers(room)?.contains(server));
+    if has_place && let Sign::Extremities(ids) = &sign {
+        let resolved = ids.iter().filter_map(|id| room.position(id));
+        let newest = resolved.filter(|&it| !room.is_outlier_at(it)).max();
+        if let Some(id) = newest.map(|it| room.id_at(it)) {
+            room.slot::<SharedExtremities>().0.0.insert(server.clone(), id);
+        }
+    }
     let new = Lead {
         ids: Vec::new(),
         refused_join: None,

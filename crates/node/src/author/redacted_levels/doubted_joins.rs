@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::Position;
 
-use super::{LEVELS, highest_own_user, is_redacted};
+use super::{LEVELS, backdated, highest_own_user, is_redacted};
 use crate::rooms::{Levels, membership_of};
 use crate::{Condition, Draft, JobError, LiveRoom};
 
@@ -81,5 +81,6 @@ fn first_kick(room: &mut LiveRoom, levels: &Pdu) -> Result<Option<Pdu>, JobError
         content: KICK.into(),
         condition: Condition::InPlaceOf(entry),
     };
-    room.present().draft(kick).map(Some)
+    // Applied after a concurrent ban of equal power, it would be an unban.
+    backdated(room, kick, &create).map(Some)
 }

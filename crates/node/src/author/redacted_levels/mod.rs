@@ -49,30 +49,40 @@ fn renewal(room: &mut LiveRoom) -> Result<Option<Pdu>, JobError> {
     if !(Levels { levels: Some(&original), create: &create }).lets_restore(&sender) {
         return Ok(None);
     }
-    let draft = Draft { sender, ..draft_of(&original) };
+    backdated(room, Draft { sender, ..draft_of(&original) }, &original).map(Some)
+}
+
+/// An event on the present, with the timestamp of an earlier one.
+fn backdated(room: &mut LiveRoom, draft: Draft, earlier: &Pdu) -> Result<Pdu, JobError> {
     let placed = room.present().draft(draft.clone())?;
     let template = Template {
         auth_events: placed.auth_events().into(),
         depth: placed.depth(),
-        origin_server_ts: original.origin_server_ts(),
+        origin_server_ts: earlier.origin_server_ts(),
         ..draft.on(placed.room_id(), placed.prev_events().into(), None)
     };
-    Ok(Some(template.build_for_sending(room.version())?))
+    Ok(template.build_for_sending(room.version())?)
 }
 
 fn is_redacted(room: &LiveRoom, event: &Pdu) -> bool {
     room.position(&event.id()).is_some_and(|it| room.is_redacted_at(it))
 }
 
-/// A joined user of ours whom nobody outranks under these power levels.
+/// A joined user of ours whom nobody outranks under these power levels, but for creators who have left.
 fn highest_own_user(room: &mut LiveRoom, event: &Pdu) -> Result<Option<String>, JobError> {
     let (create, state) = (room.event_at(Position::FIRST)?, room.present().state()?);
     let (levels, context) = (Levels { levels: Some(event), create: &create }, room.context.clone());
     let listed = json::get(event.content(), "users").filter(|it| it.starts_with('{'));
     let listed = listed.into_iter().flat_map(json::members).map(|it| String::from(it.0));
+    let mut joined_creators = Vec::new();
+    for creator in creators(&create) {
+        if room.present().is_joined(&creator)? {
+            joined_creators.push(creator);
+        }
+    }
     // The empty name has the level of all who are not listed.
     let higher = |best: String, it: String| if levels.outranks(&it, &best) { it } else { best };
-    let highest = listed.chain(creators(&create)).fold(String::new(), higher);
+    let highest = listed.chain(joined_creators).fold(String::new(), higher);
     let joins = room.joins_of(state, &context.settings.name);
     let mut ours = joins.iter().filter_map(|id| Some(room.sender_at(room.position(id)?)));
     Ok(ours.find(|it| !levels.outranks(&highest, it)).map(Into::into))
