@@ -41,15 +41,12 @@ It also undid `accept-loss` by handing over the withheld parent, since the dismi
 
 If no demotion waited, an event was acknowledged. Synapse dropped it if it had purged its parents, and got it only once the gap was crossed.
 
-**Fix.** Any follower can claim to lack our events, so that counts only from a server whose user could stop our sends anyway, by a waiting demotion. A gap alone is not enough, since any member can make an honest Synapse build on one.
+**A refusal that was undone.** It is in commit `bb4f1241`. Any follower can claim to lack our events, so that counts only from a server whose user could stop our sends anyway, by a waiting demotion. A gap alone is not enough, since any member can make an honest Synapse build on one.
 That server is asked for its state at [up to four events](unasked-events-lifted-bans.md) that it has had. `GET /event` would not do, since a purge leaves outliers. If it has none of them, and has one beyond the gap, sends get 503.
 
-**Test.** The scenarios `message-behind-a-purged-gap-arrives-or-is-refused`, `refusal-behind-a-purged-gap-outlasts-a-restart-and-ends-with-the-gap` and `purge-silences-nobody-for-good`. `gap-that-a-plain-member-makes-stops-no-message` guards the other side.
+After a routine purge, [a plain member could make all three questions fail](unasked-events-lifted-bans.md), and so silence our users. A fourth question closed only a part of that. An attack that had been stopped must not succeed, so the refusal went.
 
-**Cost.** Behind such a gap our users cannot even talk to each other until the operator acts. While a gap lasts that is no purge, that server is asked for a state every 15 seconds at most. One row in the room's file, which earlier versions ignore.
-A send still goes ahead if that server has not answered in five seconds.
-
-**Still open.** If none of that Synapse's users has such power: `message-behind-a-plain-server-s-purged-gap-arrives-or-is-refused`. A refusal would let any member silence us, and what follows shows why the message cannot be carried over.
+**Still open.** `message-behind-a-purged-gap-arrives-or-is-refused`. What follows shows why the message cannot be carried over.
 
 **What failed.** Synapse fetches the parents of a pushed event only if that is deeper than its purge, and nothing checks a depth. So we made the [dummy event that cites a dropped one](events-whose-parents-synapse-had-purged-never-arrived.md)
 deeper than that server's waiting events, unless a demotion waited. The message arrived. But a model that attacked the fix had Synapse's merge undo a join, a ban and an invite: the search for demotions skips some servers,

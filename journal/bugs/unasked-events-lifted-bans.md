@@ -14,16 +14,16 @@
 The kick had the present time, so at equal power it was applied after the ban, as an unban. A creator outranked our users even when it was gone.
 And of the three events at which Synapse was asked for its state, two were purged, and the member had kept the third from it.
 
-**Fix.** The first two are undone. The kick has the create event's timestamp. Only joined creators count. Synapse is also asked at the last forward extremity that it has shown and that had resolved here.
+**Fix.** The first two are undone. The kick has the create event's timestamp. Only joined creators count. The [refusal behind a purge](a-stuck-resident-s-message-lifted-a-ban.md#an-event-that-synapse-dropped) is undone too.
+
+**What failed.** Asking Synapse also at the last forward extremity that both had. That helped only if it was shown after the purged events, and the attack still succeeded in 3 of 3 runs.
 
 **Test.** The scenarios of `tools/known-issues/unasked_events.py`.
 
 **Cost.** [A muted user's events and a reader's leave](events-whose-parents-synapse-had-purged-never-arrived.md#if-our-users-may-not-speak) again fail to reach a Synapse that has purged their parents.
-The kick shows an old date. A creator who joins again and changes the levels at the same time as the renewal can lose that change. One more request behind a purged gap.
+The kick shows an old date. A creator who joins again and changes the levels at the same time as the renewal can lose that change. A message behind a purged gap is again acknowledged, and does not reach Synapse.
 
 ## What remains
 
-The shared extremity is kept in memory, and helps only if it was shown after the purged events. Without one, the member still stops our sends, until one of the cures of [rule 16](../../docs/protocol/caught-up.md): `plain-member-s-gap-after-a-routine-purge-stops-no-message`.
-
-The dummy event for a last user who has left, and the one for a user who may still speak, are judged against our own parents too. The tester saw the latter lift such a ban, also before that fix (*no test*).
+The dummy event for a last user who has left, and the one for a user who may still speak, are judged against our own parents too. The tester saw the latter lift such a ban, also before that fix: `speaking-user-s-late-dummy-lifts-no-ban`.
 A mend to try is to compare with the state at the follower's extremities.

@@ -27,7 +27,8 @@ def try_say(server, room):
     return server.call(in_room(room, "send"), {"sender": server.user, "type": "m.room.message", "content": {"body": "hello"}})
 
 
-def plain_member_s_gap_after_a_routine_purge_stops_no_message(is_asked=False):
+@must_hold
+def plain_member_s_gap_after_a_routine_purge_stops_no_message():
     """The administrator's Synapse purges old history that A has too. A plain member, who spoke last, sends A alone one message, and
     has Synapse build on an event whose ancestors nobody has. A's messages must be taken, and arrive. In the control nothing is purged."""
     with set_up():
@@ -44,8 +45,6 @@ def plain_member_s_gap_after_a_routine_purge_stops_no_message(is_asked=False):
             last = event_id(said[-1])
         other.push(home, said[:3]), other.push(server, said)
         await_event(home, kept := event_id(said[2])), await_state(server, room, last)
-        if is_asked:  # A asks its followers for their extremities when it loads the room.
-            server.kill(), server.start(), await_state(server, room, last), time.sleep(8)
         CONTROL or home.purge(room, event_id(said[1]))
         home.stop(), home.start()
         state, line = entries(server, room), []
@@ -59,12 +58,6 @@ def plain_member_s_gap_after_a_routine_purge_stops_no_message(is_asked=False):
     time.sleep(8)
     require((reply := patiently(25, lambda: try_say(server, room))).status == 200, f"a message gets {reply}")
     await_event(home, reply.json["event_id"], 40)
-
-
-@must_hold
-def plain_member_s_gap_after_a_shared_extremity_stops_no_message():
-    """The same if A has asked Synapse for its forward extremities since the events that are purged."""
-    plain_member_s_gap_after_a_routine_purge_stops_no_message(is_asked=True)
 
 
 def user_of(home, name):
@@ -92,7 +85,7 @@ def redacted_levels_are_sent_again_once_the_creator_has_left():
 
 
 @must_hold
-def muted_user_s_late_dummy_undoes_nothing(is_reader=False):
+def muted_user_s_late_dummy_undoes_nothing(is_reader=False, is_muted=True):
     """While Synapse is down, Ada speaks. While her server is down, Sam mutes her, a moderator bans a troll and is demoted, and
     Synapse purges. In the control that moderator keeps its power."""
     with set_up():
@@ -104,7 +97,7 @@ def muted_user_s_late_dummy_undoes_nothing(is_reader=False):
         home.stop()
         ada.leave(room) if is_reader else ada.say(room)
         server.kill(), home.start()
-        mod.do(room, "ban", troll), CONTROL or sam.set_level(room, mod, 0), sam.set_level(room, ada, -1)
+        mod.do(room, "ban", troll), CONTROL or sam.set_level(room, mod, 0), is_muted and sam.set_level(room, ada, -1)
         for number in range(20):
             sam.put(room, "org.example.entry", {}, str(number))
         home.purge(room, sam.say(room))
@@ -118,6 +111,11 @@ def muted_user_s_late_dummy_undoes_nothing(is_reader=False):
 def reader_s_second_leave_undoes_nothing():
     """The same if Ada could never speak there, and leaves."""
     muted_user_s_late_dummy_undoes_nothing(is_reader=True)
+
+
+def speaking_user_s_late_dummy_lifts_no_ban():
+    """The same if Ada speaks, and is not muted."""
+    muted_user_s_late_dummy_undoes_nothing(is_muted=False)
 
 
 @must_hold
@@ -146,6 +144,6 @@ def kick_under_redacted_levels_lifts_no_ban():
     eventually(15, lambda: require((found := [it.membership(room, pal) for it in (ada, bea, mod)]) == ["ban"] * 3, f"A, B and Synapse have Pal as {found}"))
 
 
-run([plain_member_s_gap_after_a_shared_extremity_stops_no_message,
+run([speaking_user_s_late_dummy_lifts_no_ban,
      plain_member_s_gap_after_a_routine_purge_stops_no_message, redacted_levels_are_sent_again_once_the_creator_has_left,
      muted_user_s_late_dummy_undoes_nothing, reader_s_second_leave_undoes_nothing, kick_under_redacted_levels_lifts_no_ban], seconds=240)

@@ -6,25 +6,14 @@ from lib.gaps import (
     Home,
     await_event,
     await_state,
-    cross_by_hand,
-    entries,
     make_gap,
     present,
     room_with_moderator,
     start_together,
 )
-from lib.hostile import Hostile, canonical, event_id
+from lib.hostile import Hostile, event_id
 from lib.operating import Operated
-from lib.scenarios import (
-    CONTROL,
-    eventually,
-    must_hold,
-    require,
-    run,
-    set_up,
-    throughout,
-    within,
-)
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 MEMBER, LEVELS = "m.room.member", "m.room.power_levels"
 
@@ -37,12 +26,12 @@ class Scene:
     """A room of A's, which an administrator, a moderator and a troll of Synapse's have joined."""
 
     @set_up()
-    def __init__(self, has_staff=True):
+    def __init__(self):
         home, server = self.home, self.server = Home(), Server("A")
         start_together(home, server)
         self.room, self.token = server.create(), home.register("moderator")
         self.moderator, self.troll = f"@moderator:{home.name}", f"@troll:{home.name}"
-        server.send(self.room, LEVELS, {"users": {home.user: 100, self.moderator: 50} if has_staff else {}}, state_key="")
+        server.send(self.room, LEVELS, {"users": {home.user: 100, self.moderator: 50}}, state_key="")
         for token in home.token, self.token, home.register("troll"):
             home.join(self.room, server, token)
         await_state(server, self.room, home.tell(self.room))
@@ -52,7 +41,7 @@ class Scene:
 
     def ban_and_remove_the_moderator(self):
         self.ban()
-        self.home.do(self.room, "kick", user_id=self.moderator)
+        CONTROL or self.home.do(self.room, "kick", user_id=self.moderator)
 
     def require_ban_to_outlast(self, reply):
         if reply.status in BUSY:
@@ -66,15 +55,12 @@ class Scene:
 @must_hold
 def purged_removal_of_a_moderator_stops_a_message():
     """While A is down, a moderator bans a troll and is kicked, and Synapse purges that. No event that A gets cites the kick. A message
-    must not lift the ban, also after a restart while Synapse is down. In the control there is no gap, and nothing is refused."""
+    must not lift the ban, also after a restart while Synapse is down. In the control the moderator stays, and nothing is refused."""
     scene = Scene()
-    if CONTROL:
-        scene.ban_and_remove_the_moderator(), await_state(scene.server, scene.room, scene.home.tell(scene.room))
-        return require((reply := try_say(scene.server, scene.room)).status == 200, f"a message gets {reply}")
     make_gap(scene.home, scene.room, [scene.server], scene.ban_and_remove_the_moderator)
     reply = try_say(scene.server, scene.room)
-    names_demotion = lambda: b"takes a right away" in try_say(scene.server, scene.room).body
-    require(reply.status not in BUSY or within(30, names_demotion), "A does not find the kick")
+    if CONTROL:
+        return require(reply.status == 200, f"a harmless gap stops a message: {reply}")
     scene.require_ban_to_outlast(reply)
     with set_up():
         scene.home.stop(), scene.server.kill(), scene.server.start()
@@ -95,83 +81,12 @@ def purged_promotion_and_demotion_stop_a_message():
     scene.require_ban_to_outlast(try_say(scene.server, scene.room))
 
 
-@must_hold
-def message_behind_a_purged_gap_arrives_or_is_refused(has_staff=True):
+def message_behind_a_purged_gap_arrives_or_is_refused():
     """While A is down, the room goes on and Synapse purges its history. In the control there is no gap."""
-    scene = Scene(has_staff)
+    scene = Scene()
     CONTROL or make_gap(scene.home, scene.room, [scene.server])
     if (reply := try_say(scene.server, scene.room)).status not in BUSY:
         await_event(scene.home, reply.json["event_id"], 20)
-
-
-def message_behind_a_plain_server_s_purged_gap_arrives_or_is_refused():
-    """The same if none of Synapse's users has any power."""
-    message_behind_a_purged_gap_arrives_or_is_refused(has_staff=False)
-
-
-def require_refusal_for_purge(scene):
-    eventually(30, lambda: require(b"has purged" in (reply := try_say(scene.server, scene.room)).body, f"a message gets {reply}"))
-
-
-@must_hold
-def refusal_behind_a_purged_gap_outlasts_a_restart_and_ends_with_the_gap():
-    """A is refusing messages behind such a gap, and restarts while Synapse is down. Then the operator crosses the gap. In the control there is no restart."""
-    scene = Scene()
-    home, server, room = scene.home, scene.server, scene.room
-    kept = make_gap(home, room, [server])
-    require_refusal_for_purge(scene)
-    if not CONTROL:
-        home.stop(), server.kill(), server.start()
-        require(b"has purged" in (reply := try_say(server, room)).body, f"after the restart, a message gets {reply}")
-        home.start()
-    cross_by_hand(server, room, home, kept)
-    await_state(server, room, home.tell(room))
-    await_event(home, server.say(room, patience=30), 60)
-
-
-@must_hold
-def purge_silences_nobody_for_good():
-    """The same refusal ends when A's user demotes Synapse's. In the control the operator runs `accept-loss`."""
-    scene = Scene()
-    make_gap(scene.home, scene.room, [scene.server])
-    require_refusal_for_purge(scene)
-    scene.server.call(f"{API}/losses/accept", {}) if CONTROL else scene.server.send(scene.room, LEVELS, {"users": {}}, state_key="")
-    require((reply := try_say(scene.server, scene.room)).status == 200, f"a message gets {reply}")
-
-
-class Teller(Hostile):
-    """A Matrix server whose `answers`, by a part of their paths, have the content type that Synapse requires."""
-
-    def __init__(self):
-        super().__init__()
-        self.agent, self.answers = "Synapse/1", {}
-
-    def _answer(self, path):
-        fitting = [(200, {}, canonical(it)) for part, it in self.answers.items() if part in path]
-        status, _, body = fitting[0] if fitting else super()._answer(path)
-        return status, {"Content-Type": "application/json"}, body
-
-
-@must_hold
-def gap_that_a_plain_member_makes_stops_no_message():
-    """A plain member has the administrator's Synapse build on an event whose ancestors nobody has. Synapse has purged nothing, so A's
-    messages must be taken, and arrive. In the control that member only joins."""
-    scene, other = Scene(), Teller()
-    home, server, room = scene.home, scene.server, scene.room
-    with set_up():
-        join, auth = other.become_member(server, room)
-        await_event(home, join)
-        state, line = entries(server, room), []
-        for depth in range(50, 54):
-            line.append(other.event(room, "m.room.message", {}, [event_id(it) for it in line[-1:]] or [join], auth, depth=depth))
-        if not CONTROL:
-            other.answers = {"/get_missing_events/": {"events": line[2:3]}, "/v1/event/": {"pdus": line[1:2]},
-                             "/state_ids/": {"pdu_ids": [*state.values()], "auth_chain_ids": []}, "/state/": {"pdus": line[1:2], "auth_chain": []}}
-            require(within(60, lambda: other.push(home, line[3:]) and within(5, lambda: home.has(event_id(line[3])))), "Synapse does not take the event")
-            other.answers, last = {}, home.tell(room)
-            require(within(60, lambda: server.state(room, last).status == 409), "Synapse's message does not wait on A")
-    throughout(20, lambda: require((reply := try_say(server, room)).status == 200, f"a message gets {reply}"))
-    await_event(home, server.say(room), 60)
 
 
 @must_hold
@@ -276,6 +191,4 @@ def dismissed_signer_silences_nobody_again():
 run([resident_that_is_removed_behind_a_gap_acknowledges_nothing_although_it_hears_another,
      dismissed_signer_silences_nobody_again, restart_after_an_administrator_has_vanished_needs_no_operator,
      purged_removal_of_a_moderator_stops_a_message, resident_that_an_unchosen_synapse_has_removed_acknowledges_no_message,
-     message_behind_a_plain_server_s_purged_gap_arrives_or_is_refused, purge_silences_nobody_for_good,
-     refusal_behind_a_purged_gap_outlasts_a_restart_and_ends_with_the_gap, gap_that_a_plain_member_makes_stops_no_message,
      purged_promotion_and_demotion_stop_a_message, message_behind_a_purged_gap_arrives_or_is_refused, demotion_behind_a_gap_silences_nobody_for_good], seconds=240)

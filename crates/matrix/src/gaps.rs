@@ -36,7 +36,7 @@ pub async fn fetch_with_ancestors(
 }
 
 /// Fetches and saves events with some of their ancestors.
-pub(crate) async fn fetch_missing(
+pub async fn fetch_missing(
     matrix: Matrix,
     room: RoomHandle,
     holder: ServerName,
@@ -49,7 +49,8 @@ pub(crate) async fn fetch_missing(
     if !redacted.is_empty() {
         fetch_whole(&matrix, &room, &holder, redacted).await;
     }
-    if is_nothing_new(&outcomes) {
+    let is_new = |it| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
+    if !outcomes.iter().flatten().any(|saved| is_new(saved.inserted)) {
         room.spawn(hidden_demotions::fetch(matrix.clone(), room.clone(), holder.clone()));
     }
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
@@ -57,11 +58,6 @@ pub(crate) async fn fetch_missing(
         room.spawn(bridge(matrix, room.clone(), holder));
     }
     outcomes
-}
-
-pub(super) fn is_nothing_new(outcomes: &Outcomes) -> bool {
-    let is_new = |it| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
-    !outcomes.iter().flatten().any(|saved| is_new(saved.inserted))
 }
 
 /// Takes missing events that came `redacted`, and count only whole, from the state before a child.

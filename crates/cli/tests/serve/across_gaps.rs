@@ -118,7 +118,7 @@ fn without_a_source_nothing_is_assumed_and_the_status_names_the_setting() {
     let last = source.say_to(&node);
     eventually(|| source.times_asked("backfill") > 3);
     assert_eq!(node.state_at(&last).json["status"], "not_yet_resolvable");
-    assert_eq!(node.get(&room_path(&source.room_id, "assumptions")).json["assumptions"], json!([]));
+    assert_eq!(source.times_asked("state_ids"), 0);
     let mut status = std::process::Command::new(BINARY);
     let status = status.args(["status", "--api", &node.api]).output().unwrap().stdout;
     let status = String::from_utf8(status).unwrap();

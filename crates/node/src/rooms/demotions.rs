@@ -22,9 +22,7 @@ struct Judge {
     id: Option<EventId>,
     levels: Option<Indexed>,
     create: Indexed,
-    /// Other servers' users who could sign a demotion.
-    demoters: Vec<String>,
-    /// Their servers.
+    /// The other servers that have a user who could sign a demotion.
     servers: BTreeSet<ServerName>,
     /// Whether one of those users could remove a moderator that is not ours.
     has_removable_moderator: bool,
@@ -42,36 +40,19 @@ pub(super) fn signers(room: &mut LiveRoom) -> Result<BTreeSet<String>, JobError>
         }
         let demotions = judge.read.iter().filter_map(|(id, signer)| Some((id, signer.as_ref()?)));
         let open = demotions.filter(|it| is_unresolved(room, it.0)).map(|it| it.1);
-        Ok(BTreeSet::from_iter(open.cloned()))
+        Ok(BTreeSet::from_iter(
+            open.filter(|it| !room.untaken.dismissed_senders.contains(*it)).cloned(),
+        ))
     })?;
-    those_who_count(room, all)
-}
-
-/// A server's users who could sign one that counts.
-pub(super) fn demoters_of(
-    room: &mut LiveRoom,
-    server: &ServerName,
-) -> Result<BTreeSet<String>, JobError> {
-    let theirs = with_judge(room, |judge, _| {
-        Ok(judge.demoters.iter().filter(|it| server_of(it) == Some(server)).cloned().collect())
-    })?;
-    those_who_count(room, theirs)
-}
-
-fn those_who_count(
-    room: &mut LiveRoom,
-    users: BTreeSet<String>,
-) -> Result<BTreeSet<String>, JobError> {
-    let mut counted = BTreeSet::new();
-    for user in users {
-        if !room.untaken.dismissed_senders.contains(&user)
-            && room.present().is_joined(&user)?
-            && is_in_room(room, server_of(&user).unwrap_or_default())?
+    let mut signers = BTreeSet::new();
+    for signer in all {
+        if room.present().is_joined(&signer)?
+            && is_in_room(room, server_of(&signer).unwrap_or_default())?
         {
-            counted.insert(user);
+            signers.insert(signer);
         }
     }
-    Ok(counted)
+    Ok(signers)
 }
 
 /// Those of some events that would count as demotions, if their signatures hold.
@@ -132,7 +113,6 @@ impl Judge {
             id,
             levels: event.as_ref().map(Indexed::from),
             create: Indexed::from(&create),
-            demoters: Vec::new(),
             servers: BTreeSet::new(),
             has_removable_moderator: false,
             read: HashMap::new(),
@@ -150,7 +130,6 @@ impl Judge {
         };
         judge.has_removable_moderator = users.iter().any(is_removable);
         judge.servers = demoting.iter().filter_map(|it| Some(server_of(it)?.into())).collect();
-        judge.demoters = demoting.into_iter().cloned().collect();
         Ok(judge)
     }
 

@@ -1,9 +1,9 @@
-//! What a server may not do while it knows that its present is old. These are rules 12 to 16 of
+//! What a server may not do while it knows that its present is old. These are rules 12 to 15 of
 //! `docs/protocol/caught-up.md`.
 //!
 //! An event on old parents makes every other server merge, which can lift a ban that has come since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::now;
@@ -66,8 +66,6 @@ enum Doubt {
     ChosenIsAhead,
     /// A server is ahead, and a demotion waits that its signer has the power for.
     DemotionWaits,
-    /// A server that could sign one is ahead, and has purged the events on which we would build.
-    ParentsPurged,
     /// All our users are refused by a server that is chosen, or that could have shut us out.
     Refused,
     Stuck,
@@ -83,10 +81,8 @@ impl Act<'_> {
         use Doubt::*;
         match self {
             Self::OfferParents => &[DemotionWaits],
-            Self::SaveOwn(_) | Self::TakeFromMember(_) => {
-                &[ChosenIsAhead, DemotionWaits, ParentsPurged]
-            }
-            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, ParentsPurged, Refused],
+            Self::SaveOwn(_) | Self::TakeFromMember(_) => &[ChosenIsAhead, DemotionWaits],
+            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, Refused],
             Self::VouchFor(_) => &[
                 RemovalWaits,
                 ChosenIsAhead,
@@ -135,40 +131,14 @@ pub fn may_hide_demotion(
     room: &mut LiveRoom,
     server: &ServerName,
 ) -> Result<Option<EventId>, JobError> {
-    let Some(newest) = beyond_gap_of_demoting(room, server)? else { return Ok(None) };
-    Ok(demotions::may_be_uncited(room)?.then_some(newest))
-}
-
-/// The newest waiting event that a server has shown, if its purge would stop our sends. The operator who has withdrawn
-/// a source's word knows of the gap.
-pub fn may_have_purged(
-    room: &mut LiveRoom,
-    server: &ServerName,
-) -> Result<Option<EventId>, JobError> {
-    let newest = beyond_gap_of_demoting(room, server)?;
-    Ok(newest.filter(|_| room.present().withdrawn_heads().is_empty()))
-}
-
-fn beyond_gap_of_demoting(
-    room: &mut LiveRoom,
-    server: &ServerName,
-) -> Result<Option<EventId>, JobError> {
     let ids = leads(room).into_iter().filter(|it| it.0 == *server).flat_map(|it| it.1.ids);
     let newest = ids.rev().find(|id| room.is_waiting(id));
-    let counts = newest.is_some()
+    let is_worth_it = newest.is_some()
         && room.require_serving().is_ok()
         && !is_chosen(room, server)
+        && demotions::may_be_uncited(room)?
         && demoting_servers(room)?.contains(server);
-    Ok(newest.filter(|_| counts))
-}
-
-/// By server, the last forward extremity that it has shown and that had resolved here.
-#[derive(Default)]
-struct SharedExtremities(BTreeMap<ServerName, EventId>);
-
-/// An event that a server has had by its own word, since the room was loaded.
-pub fn last_shared_extremity(room: &mut LiveRoom, server: &ServerName) -> Option<EventId> {
-    room.slot::<SharedExtremities>().0.0.get(server).copied()
+    Ok(newest.filter(|_| is_worth_it))
 }
 
 /// Records what a server has shown.
@@ -180,13 +150,6 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
         || is_chosen(room, server)
         || is_in_room(room, server)?
             && (all.len() < MAX_LEADS || demoting_servers(room)?.contains(server));
-    if has_place && let Sign::Extremities(ids) = &sign {
-        let resolved = ids.iter().filter_map(|id| room.position(id));
-        let newest = resolved.filter(|&it| !room.is_outlier_at(it)).max();
-        if let Some(id) = newest.map(|it| room.id_at(it)) {
-            room.slot::<SharedExtremities>().0.0.insert(server.clone(), id);
-        }
-    }
     let new = Lead {
         ids: Vec::new(),
         refused_join: None,
@@ -233,9 +196,7 @@ pub fn note_sign(room: &mut LiveRoom, server: &ServerName, sign: Sign) -> Result
     if has_place {
         room.context.hearings.with_leads(room.room_id(), |it| it.insert(server.clone(), lead));
     }
-    if leads(room).iter().all(|it| it.0 != *server) {
-        room.note_purge(server, None)?;
-    }
+    leads(room);
     Ok(())
 }
 
@@ -288,21 +249,6 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                  `assume.from`, remove or demote that user, or run `roomstate accept-loss`. A leave can go `via` it"
             )
         }),
-        Doubt::ParentsPurged => match act {
-            Act::Send(draft) | Act::SaveOwn(draft) | Act::TakeFromMember(draft) => {
-                let stops = |room: &mut LiveRoom, it: &ServerName, lead: &Lead| {
-                    Ok(is_ahead(lead, now().time) && is_stopped_by_purge(room, it, draft)?)
-                };
-                server_with(room, stops)?.map(|server| {
-                    format!(
-                        "{server} has purged the events that this server has of that room, and would drop a new one. \
-                         Name a server in `assume.from`, remove or demote that one's administrators, or run \
-                         `roomstate accept-loss`. A leave can go `via` it"
-                    )
-                })
-            }
-            Act::OfferParents | Act::VouchFor(_) => None,
-        },
         Doubt::Refused => server_with(room, is_refusing)?.map(|server| {
             format!(
                 "{server} says that this server is not in that room: \
@@ -338,25 +284,6 @@ fn waiting_demotion(
         }
     }
     Ok(signers.pop_first().map(|signer| (server, signer)))
-}
-
-/// Any server can say that it has purged our present. That counts only from one whose user could stop our sends anyway,
-/// and cannot keep that user from losing its power.
-fn is_stopped_by_purge(
-    room: &mut LiveRoom,
-    server: &ServerName,
-    draft: &Draft,
-) -> Result<bool, JobError> {
-    if !room.has_purged_gap(server) || room.untaken.dismissed_purgers.contains(server) {
-        return Ok(false);
-    }
-    let users = demotions::demoters_of(room, server)?;
-    for user in &users {
-        if demotions::is_aimed_at(room, draft, user)? {
-            return Ok(false);
-        }
-    }
-    Ok(!users.is_empty())
 }
 
 fn is_gap(lead: &Lead) -> bool {

@@ -20,8 +20,6 @@ use crate::rooms::Context;
 const GAPS_TABLE: &str = "gaps";
 /// The events that an operator has posted, here or to a replica, and that had to wait.
 const POSTED_TABLE: &str = "posted waiting";
-/// By server, an event beyond a gap that it has purged. That server may be down after a start.
-const PURGED_TABLE: &str = "purged gaps";
 const MAX_SERVERS: usize = 64;
 /// How many events stand for one gap.
 pub(crate) const MAX_NAMED: usize = 8;
@@ -30,7 +28,6 @@ pub(crate) const MAX_NAMED: usize = 8;
 #[derive(Default)]
 pub(crate) struct Untaken {
     gaps: BTreeMap<ServerName, Vec<EventId>>,
-    purged: BTreeMap<ServerName, EventId>,
     /// The oldest first. Some may have resolved since.
     posted: VecDeque<(EventId, Time)>,
     /// At this length, all of `posted` are looked through.
@@ -39,8 +36,6 @@ pub(crate) struct Untaken {
     dismissed: (HashSet<ServerName>, HashSet<EventId>),
     /// The senders of those events. They stay when the events have resolved.
     pub dismissed_senders: HashSet<String>,
-    /// The servers that had purged a gap then.
-    pub dismissed_purgers: HashSet<ServerName>,
 }
 
 impl Untaken {
@@ -48,10 +43,6 @@ impl Untaken {
         let mut untaken = Self::default();
         room.log_mut().each(GAPS_TABLE, |name, ids| {
             untaken.gaps.insert((&*String::from_utf8_lossy(name)).into(), unpack_ids(ids));
-        })?;
-        room.log_mut().each(PURGED_TABLE, |name, id| {
-            let name = ServerName::from(&*String::from_utf8_lossy(name));
-            untaken.purged.extend(unpack_ids(id).pop().map(|id| (name, id)));
         })?;
         room.log_mut().each(POSTED_TABLE, |id, _| {
             untaken.posted.extend(unpack_ids(id).into_iter().map(|id| (id, now().time)));
@@ -109,7 +100,6 @@ impl Untaken {
 
     fn dismiss(&mut self, room: &mut Room<Database>) -> io::Result<()> {
         self.dismissed.1.extend(room.waiting());
-        self.dismissed_purgers.extend(self.purged.keys().cloned());
         for server in std::mem::take(&mut self.gaps).into_keys() {
             room.log_mut().delete(GAPS_TABLE, server.as_bytes())?;
             self.dismissed.0.insert(server);
@@ -209,29 +199,6 @@ impl LiveRoom {
         let is_chosen = self.choice_of(server).is_chosen();
         self.context.hearings.outdate(self.room.room_id());
         Ok(self.untaken.note_gap(&mut self.room, (server, is_chosen), ids)?)
-    }
-
-    /// Records that a server has purged our present and has gone on to an event `beyond` that, or that it has not.
-    pub fn note_purge(
-        &mut self,
-        server: &ServerName,
-        beyond: Option<EventId>,
-    ) -> Result<(), JobError> {
-        let (purged, log, key) = (&mut self.untaken.purged, self.room.log_mut(), server.as_bytes());
-        match beyond {
-            Some(id) if purged.insert(server.clone(), id) != beyond => {
-                log.put(PURGED_TABLE, key, id.as_bytes())?
-            }
-            None if purged.remove(server).is_some() => log.delete(PURGED_TABLE, key)?,
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Whether such a gap is open.
-    pub fn has_purged_gap(&self, server: &ServerName) -> bool {
-        let is_open = |id| self.position(id).is_none() && !self.skipped().contains(id);
-        self.untaken.purged.get(server).is_some_and(is_open)
     }
 
     /// Forgets the gaps that have been recorded. One that is still there is recorded again.
