@@ -12,16 +12,9 @@ use crate::{Database, StoreError};
 
 /// Raise it with any change to the files that an earlier version cannot read. The stamp itself must
 /// stay where it is.
-const STORE_FORMAT: u8 = 6;
-/// This format lacks some kinds of rows and records, such as the marks that a deletion ends.
-const UNMARKED_FORMAT: u8 = 5;
-/// This format's logs have no assumed events.
-const UNASSUMING_FORMAT: u8 = 4;
-/// This format's program knows no versions of rows, and would leave them behind as it changes rows.
-const UNVERSIONED_FORMAT: u8 = 3;
-/// This format's logs have no summaries and no checkpoints, which is no obstacle to reading them.
-const UNSUMMARISED_FORMAT: u8 = 2;
-/// This format has no count files. It is upgraded in place.
+const STORE_FORMAT: u8 = 7;
+/// This format has no count files, and is upgraded in place. The later ones only lack some kinds of
+/// rows and records, which is no obstacle to reading them.
 const UNCOUNTED_FORMAT: u8 = 1;
 const TABLE: &str = "format";
 const STAMP: &[u8] = b"";
@@ -47,12 +40,10 @@ pub(crate) fn check(records: &mut Database, name: Option<&str>) -> Result<Format
     };
     let format = match text(STAMP)? {
         None => Format::Unstamped,
-        Some(found) if found == stamp_of(STORE_FORMAT) => Format::Current,
-        Some(found) if found == stamp_of(UNMARKED_FORMAT) => Format::Current,
-        Some(found) if found == stamp_of(UNASSUMING_FORMAT) => Format::Current,
-        Some(found) if found == stamp_of(UNVERSIONED_FORMAT) => Format::Current,
-        Some(found) if found == stamp_of(UNSUMMARISED_FORMAT) => Format::Current,
         Some(found) if found == stamp_of(UNCOUNTED_FORMAT) => Format::Uncounted,
+        Some(found) if (UNCOUNTED_FORMAT..=STORE_FORMAT).any(|it| found == stamp_of(it)) => {
+            Format::Current
+        }
         Some(found) => {
             return Err(StoreError::OtherVersion { found, ours: stamp_of(STORE_FORMAT) });
         }
