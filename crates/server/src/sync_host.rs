@@ -48,7 +48,8 @@ impl Host for SyncHost {
         let join = self.server()?.joins.get(room.room_id()).ok().and_then(|it| it.status());
         let Some(join) = join.filter(|it| it.error.is_none()) else { return Ok(true) };
         let has = |id: &EventId| room.position(id).is_some();
-        Ok(join.prev_events.iter().all(has))
+        // If the state is assumed at the join itself, its parents never get a position.
+        Ok(has(&join.event_id) || join.prev_events.iter().all(has))
     }
 
     fn unknown_room_mentioned_by(&self, name: &ServerName) {

@@ -46,8 +46,9 @@ struct Round<'a> {
 struct Progress {
     /// Those of them, or of their ancestors, that are not here.
     missing: Vec<EventId>,
-    /// How many events a room has that is not serving yet. In any other, a member could keep that growing.
-    events: usize,
+    /// How many of their ancestors wait, since `missing` names only a few. Newer events do not count, or
+    /// anybody who talks would restart the patience. A room that is serving counts none.
+    waiting: usize,
 }
 
 /// Runs for as long as the room is loaded, if any source is named.
@@ -235,7 +236,7 @@ impl Round<'_> {
         let tips = tips.to_vec();
         let look = move |room: &mut LiveRoom| {
             let mut missing = Vec::new();
-            for id in tips {
+            for &id in &tips {
                 match room.answer(&id)? {
                     Answer::Waiting { missing: ids } if !room.is_outlier(&id) => {
                         missing.extend(ids)
@@ -244,8 +245,9 @@ impl Round<'_> {
                     _ => {}
                 }
             }
-            let events = room.require_serving().map_or(room.len() + room.waiting_len(), |()| 0);
-            Ok((Progress { missing, events }, room.end()))
+            let is_serving = room.require_serving().is_ok();
+            let waiting = if is_serving { 0 } else { room.waiting_ancestors(&tips)?.len() };
+            Ok((Progress { missing, waiting }, room.end()))
         };
         self.history.room.run(Priority::Bulk, look).await
     }
