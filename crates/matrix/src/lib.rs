@@ -63,18 +63,17 @@ pub use self::handshake::declines::owe_leave;
 pub use self::handshake::{change_through, takers_of_leave};
 pub use self::invites::sending::may_be_passed_over;
 pub use self::invites::standing::{InvitersAhead, has_ended_at, inviters_ahead, is_invite_unfed};
-pub use self::invites::{Invite, Stripped, preview_for, preview_on_member};
 pub use self::members::change_as_member;
 pub use self::outbox::queue::{owed_to_followers, prepare_for_withdrawal, undelivered};
 pub use self::outbox::until_sent;
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
+pub use roomstate_node::MEMBER;
+pub use roomstate_node::invite::{Invite, Stripped};
 pub use roomstate_node::join::resident::Change;
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
-/// The type of membership events.
-pub const MEMBER: &str = "m.room.member";
 
 /// The parts of the server that the support for Matrix servers works through.
 pub struct Parts {

@@ -3,13 +3,13 @@
 use roomstate_event::{Pdu, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_node::author::{Planner, Taker};
+use roomstate_node::invite::PREVIEW;
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::{Condition, Draft};
 
 use super::handshake::{Handshake, Proposal};
 use super::invites::sending::{deliver, invited_server};
 use super::invites::{close_answered, notices};
-use super::membership::PREVIEW;
 use super::{Change, MEMBER, Matrix, change_through};
 
 /// Sends an `m.room.member` event as one of a member's users.

@@ -8,28 +8,17 @@ use axum::http::StatusCode;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, Signed};
+use roomstate_node::invite::preview;
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
 use roomstate_node::rooms::run_unless_stuck;
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_room::StateId;
 use ruma::RoomVersionId;
 use ruma::api::federation::membership::prepare_knock_event::v1 as make_knock;
 use ruma::api::federation::membership::prepare_leave_event::v1 as make_leave;
 use serde::Serialize;
 
 use super::wire::Incoming;
-use super::{Change, MEMBER, Matrix};
-
-/// What somebody who is invited, or knocks, is shown of a room.
-pub(super) const PREVIEW: [&str; 7] = [
-    "m.room.create",
-    "m.room.join_rules",
-    "m.room.name",
-    "m.room.avatar",
-    "m.room.topic",
-    "m.room.canonical_alias",
-    "m.room.encryption",
-];
+use super::{Change, Matrix};
 
 #[derive(Serialize)]
 pub(super) struct Template {
@@ -123,18 +112,6 @@ pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: &str) -> Result<Pdu
 fn template(room: &mut LiveRoom, origin: &ServerName, draft: Draft) -> Result<Pdu, JobError> {
     room.present().check_acl(origin)?;
     room.present().draft(draft)
-}
-
-/// The events that describe the room, and the membership of whoever invites to it.
-pub(super) fn preview(
-    room: &mut LiveRoom,
-    state: StateId,
-    inviter: Option<&str>,
-) -> Result<Vec<Pdu>, JobError> {
-    let keys = PREVIEW.map(|event_type| (event_type, "")).into_iter();
-    let keys = keys.chain(inviter.map(|user| (MEMBER, user)));
-    let ids: Vec<_> = keys.filter_map(|(kind, key)| room.get(state, kind, key)).collect();
-    ids.iter().map(|id| room.held(id)).collect()
 }
 
 /// Refuses unless the asker supports the room's version.

@@ -16,6 +16,7 @@ pub mod errors;
 pub mod feed;
 mod identity;
 pub mod intake;
+pub mod invite;
 pub mod join;
 pub mod key_exchange;
 pub mod keys;
@@ -58,6 +59,9 @@ pub use settings::{
     ClientApiSettings, FederationSettings, Limits, LogSettings, Settings, WitnessSettings,
 };
 pub use stop::{DiskFailure, Stop};
+
+/// The type of membership events.
+pub const MEMBER: &str = "m.room.member";
 
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]

@@ -3,8 +3,7 @@
 use futures::stream::BoxStream;
 use futures::{FutureExt, TryStreamExt};
 use roomstate_event::{EventId, Pdu, json};
-use roomstate_matrix::MEMBER;
-use roomstate_node::{JobError, LiveRoom};
+use roomstate_node::{JobError, LiveRoom, MEMBER};
 use roomstate_room::StateId;
 
 use crate::audience::Audience;

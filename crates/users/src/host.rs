@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use roomstate_event::{EventId, RoomId, ServerName};
-use roomstate_matrix::Invite;
+use roomstate_node::invite::Invite;
 use roomstate_node::member::Member;
 use roomstate_node::{JobError, RoomHandle};
 use roomstate_protocol::join::ChosenBy;

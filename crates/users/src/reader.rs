@@ -5,9 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::stream::BoxStream;
 use roomstate_event::{EventId, Pdu};
-use roomstate_matrix::MEMBER;
-use roomstate_node::JobError;
 use roomstate_node::member::Member;
+use roomstate_node::{JobError, MEMBER};
 
 use crate::events::{
     EventFilter, MAX_TIMELINE_BYTES, ShownEvent, read_entries, read_state, slices_of, timeline_of,

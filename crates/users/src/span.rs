@@ -266,7 +266,7 @@ impl Outline {
         let needed = Vec::from_iter(senders.chain(others.map(String::as_str)).map(member_key));
         let part = match (is_whole_state, options.lazy_members && needs_all == is_partial_state) {
             (true, true) => {
-                let members = changed.into_iter().filter(|it| it.0 == roomstate_matrix::MEMBER);
+                let members = changed.into_iter().filter(|it| it.0 == roomstate_node::MEMBER);
                 Part::Settings(members.chain(needed.clone()).collect())
             }
             (true, false) => Part::All,

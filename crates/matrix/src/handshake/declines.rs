@@ -15,7 +15,8 @@ use ruma::api::federation::event::get_event;
 use serde::{Deserialize, Serialize};
 
 use super::{Handshake, Residents, approved, is_in};
-use crate::invites::{Invite, MAX_CONTENT_BYTES, age_of, close_deliveries, close_invites, notices};
+use crate::Invite;
+use crate::invites::{MAX_CONTENT_BYTES, age_of, close_deliveries, close_invites, notices};
 use crate::wire::{self, Transaction};
 use crate::{Change, MEMBER, Matrix, membership_of};
 

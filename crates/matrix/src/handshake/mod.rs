@@ -8,6 +8,7 @@ use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
 use roomstate_node::author::{Elsewhere, Planner, Taker};
+use roomstate_node::invite::{Stripped, stripped};
 use roomstate_node::join::{LeftBehind, require_join_holds};
 use roomstate_node::rooms::{membership_in, remaining_without_us};
 use roomstate_node::{
@@ -23,7 +24,6 @@ use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
 use super::backfill::{Backfill, add_holders};
 use super::invites::standing::inviters_ahead;
-use super::invites::{Stripped, stripped};
 
 const MAX_RESIDENTS: usize = 16;
 /// A state without its members, and its auth chain.

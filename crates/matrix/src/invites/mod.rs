@@ -13,29 +13,24 @@ pub(super) mod standing;
 pub(super) mod watching;
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use roomstate_certificate::At;
-use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed, now_ms};
 use roomstate_node::copied::{self, INVITES};
-use roomstate_node::member::Member;
+use roomstate_node::invite::{Invite, Key, Stripped, preview_for, preview_on_member, stripped};
 use roomstate_node::rooms::{Context, acl_allows};
-use roomstate_node::{JobError, LiveRoom, Priority, errors};
+use roomstate_node::{Priority, errors};
 use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use utoipa::ToSchema;
 
 use self::standing::Standing;
-use super::Matrix;
-use super::{MEMBER, membership_of};
+use super::{Matrix, membership_of};
 
 /// An invite that we have signed is never forgotten, so beyond these limits the next is refused.
 const MAX_INVITES: usize = 8192;
@@ -45,59 +40,7 @@ const MAX_FROM_ONE_ADDRESS: usize = 512;
 /// addresses to leave no room for anybody else.
 const CROWDED: usize = 4096;
 const MAX_FROM_ONE_WHEN_CROWDED: usize = 4;
-const MAX_PREVIEW_BYTES: usize = 8 << 10;
 pub(crate) const MAX_CONTENT_BYTES: usize = 4 << 10;
-
-/// An invite of one of this server's users that has not been answered.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct Invite {
-    /// The room.
-    #[schema(value_type = String)]
-    pub room_id: RoomId,
-    #[schema(value_type = String)]
-    room_version: RoomVersion,
-    /// Who is invited.
-    pub user_id: String,
-    /// Who invites. That user's server is the one to join or decline through.
-    sender: String,
-    /// The invite's event.
-    #[schema(value_type = String)]
-    pub event_id: EventId,
-    received_ts: i64,
-    /// In a list, when it was last known to stand: now, if the inviter's server or a view of the room that
-    /// is caught up has just said so, and otherwise when it came. It may have ended since.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    confirmed_ts: Option<i64>,
-    /// What the sender's server says about the room. None of it is verified.
-    room_state: Vec<Stripped>,
-    /// The invite's content, unless it is over 4 KiB, or this server has it in the room, where it can be redacted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Object>)]
-    content: Option<Raw>,
-    /// The IP address that it came from, if that is known. An IPv6 address stands for its /64.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    address: Option<IpAddr>,
-    /// Whether its sender's server or our witnesses have said that it has ended, when they last answered.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[schema(ignore)]
-    pub(crate) is_disowned: bool,
-    /// Whether our own view of the room has it, and so gives its description. A member keeps the last one, for after its leave.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[schema(ignore)]
-    pub is_in_room: bool,
-}
-
-/// A state event without its place in the room.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct Stripped {
-    #[serde(rename = "type")]
-    event_type: String,
-    state_key: String,
-    sender: String,
-    #[schema(value_type = Object)]
-    content: Raw,
-}
 
 /// The body of `PUT /invite`.
 #[derive(Serialize, Deserialize)]
@@ -118,71 +61,8 @@ pub(super) struct Countersigned {
     event: Raw,
 }
 
-/// The room, the user and the inviting server. Any server can claim to invite to any room, so
-/// one's invite must not replace another's.
-type Key = [String; 3];
-
 /// The open invites, and the notice of a change to them.
 pub(crate) struct Invites(Mutex<BTreeMap<Key, Invite>>, pub tokio::sync::watch::Sender<()>);
-
-impl Stripped {
-    /// An invite of which nothing more is known.
-    pub fn invite(sender: &str, user: &str) -> Option<Self> {
-        let content = r#"{"membership":"invite"}"#.parse().ok()?;
-        Some(Self {
-            event_type: MEMBER.into(),
-            state_key: user.into(),
-            sender: sender.into(),
-            content,
-        })
-    }
-}
-
-impl Invite {
-    /// What its user is told about the room, ending with the invite.
-    pub fn preview(&self) -> Vec<Stripped> {
-        let mut events = self.room_state.clone();
-        events.retain(|it| it.event_type != MEMBER || it.state_key != self.user_id);
-        let bare = Stripped::invite(&self.sender, &self.user_id);
-        let content = self.content.clone();
-        events.extend(bare.map(|it| Stripped { content: content.unwrap_or(it.content), ..it }));
-        events
-    }
-
-    /// Keeps only the create event, or else what is `given`.
-    fn leave_to_room(&mut self, given: Option<Vec<Stripped>>) {
-        match given {
-            Some(given) => self.room_state = given,
-            None => self.room_state.retain(|it| it.event_type == "m.room.create"),
-        }
-        (self.is_in_room, self.is_disowned, self.content) = (true, false, None);
-    }
-
-    /// Whether its sender may have yet to put it into the room. It is shown as soon as we have signed it.
-    pub(crate) fn is_young(&self) -> bool {
-        age_of(self.received_ts) < Timers::DEFAULT.matrix.matrix_invite
-    }
-
-    /// Tells it from another invite, and from itself when it is delivered again.
-    pub(crate) fn delivery(&self) -> (EventId, i64) {
-        (self.event_id, self.received_ts)
-    }
-
-    /// Whether two copies differ in nothing.
-    pub fn is_like(&self, other: &Self) -> bool {
-        serde_json::to_vec(self).ok() == serde_json::to_vec(other).ok()
-    }
-
-    fn key(&self) -> Key {
-        [self.room_id.as_str(), &self.user_id, server_of(&self.sender).unwrap_or_default()]
-            .map(Into::into)
-    }
-
-    /// Whether a membership cites this invite, or says that it was made after this had come.
-    fn is_before(&self, event: &Pdu) -> bool {
-        self.received_ts <= event.origin_server_ts() || event.auth_events().contains(&self.event_id)
-    }
-}
 
 impl Invites {
     pub fn load(context: &Context) -> Result<Self, MatrixError> {
@@ -205,11 +85,7 @@ impl Invites {
 
     /// The servers that a user's invites to a room name as its creators. Nothing vouches for that.
     pub fn creators(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
-        let creator = |invite: Invite| {
-            let create = invite.room_state.iter().find(|it| it.event_type == "m.room.create")?;
-            server_of(&create.sender).filter(|it| HostPort::parse(it).is_some()).map(Into::into)
-        };
-        self.of(room_id, user).into_iter().filter_map(creator).collect()
+        self.of(room_id, user).iter().filter_map(Invite::creator).collect()
     }
 
     /// Takes up an invite, or the end of one, that a replica has handed back.
@@ -349,55 +225,6 @@ fn is_well_formed(invite: &Pdu) -> bool {
 /// How long ago a time of our own clock was.
 pub(crate) fn age_of(ts: i64) -> std::time::Duration {
     std::time::Duration::from_millis(now_ms().abs_diff(ts))
-}
-
-/// What the user of an invite in a held room is told about that room, ending with the invite.
-pub fn preview_for(room: &mut LiveRoom, invite: &EventId) -> Result<Vec<Stripped>, JobError> {
-    room.require_redactions()?;
-    let (event, before) = (room.held(invite)?, room.state_before(invite)?);
-    let preview = super::membership::preview(room, before, Some(event.sender()))?;
-    // The rules need an invite whole, and its user does not.
-    let event = if room.redaction_reaching(&event).is_some() { event.redacted() } else { event };
-    Ok(ending_with(&preview, &event))
-}
-
-/// The same on a member server.
-pub async fn preview_on_member(
-    member: &Member,
-    invite: EventId,
-) -> Result<Vec<Stripped>, JobError> {
-    let SealedEvent { pdu, record, .. } = member.event(invite).await?;
-    let keys = super::membership::PREVIEW
-        .map(|it| (it, ""))
-        .into_iter()
-        .chain([(crate::MEMBER, pdu.sender())]);
-    let keys = Vec::from_iter(keys.map(|(kind, key)| (kind.into(), key.into())));
-    let mut preview = member.proven_entries(&At::Event(invite), record.before.state, &keys).await?;
-    let erased =
-        member.redactions_for_users([&preview[..], std::slice::from_ref(&pdu)].concat()).await?;
-    preview.retain(|it| !erased.contains_key(&it.id()));
-    Ok(ending_with(&preview, &if erased.contains_key(&invite) { pdu.redacted() } else { pdu }))
-}
-
-fn ending_with(preview: &[Pdu], event: &Pdu) -> Vec<Stripped> {
-    let [preview, own] = [preview, std::slice::from_ref(event)]
-        .map(|it| stripped(&Vec::from_iter(it.iter().map(Raw::from))));
-    let bare = || Stripped::invite(event.sender(), event.state_key()?);
-    preview.into_iter().chain(own.into_iter().next().or_else(bare)).collect()
-}
-
-/// As many of these events as there is room for.
-pub(crate) fn stripped(events: &[Raw]) -> Vec<Stripped> {
-    let mut bytes_left = MAX_PREVIEW_BYTES;
-    let fits = |event: &Stripped| {
-        let bytes = serde_json::to_vec(event).map_or(usize::MAX, |json| json.len());
-        bytes_left.checked_sub(bytes).map(|left| bytes_left = left).is_some()
-    };
-    let read = |event: &Raw| {
-        let event = json::canonical_with_any_numbers(event.get().as_bytes()).ok()?;
-        json::from_str(&event).ok().filter(|it: &Stripped| it.content.get().starts_with('{'))
-    };
-    events.iter().filter_map(read).filter(fits).collect()
 }
 
 /// Saves an invite here and on the replicas.

@@ -34,7 +34,7 @@ pub(crate) async fn invite(
             },
         };
         let before = room.state_after(event.prev_events())?;
-        let preview = crate::membership::preview(room, before, Some(event.sender()))?;
+        let preview = roomstate_node::invite::preview(room, before, Some(event.sender()))?;
         Ok((event, is_new, preview))
     };
     // It must not overtake the kick that it follows.

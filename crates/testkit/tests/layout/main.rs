@@ -24,7 +24,7 @@ const KEPT_APART: &[(&str, &str)] = &[
     ("federation", "room store offline testkit"),
     ("node", "offline testkit"),
     ("matrix", "store testkit"),
-    ("users", "testkit"),
+    ("users", "matrix testkit"),
     ("client", "room store matrix testkit"),
     ("api", "matrix users client testkit"),
     ("server", "testkit"),

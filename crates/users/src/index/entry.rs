@@ -1,7 +1,7 @@
 //! One user's place in one room.
 
 use roomstate_event::EventId;
-use roomstate_matrix::Invite;
+use roomstate_node::invite::Invite;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

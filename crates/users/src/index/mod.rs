@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{EventId, RoomId};
-use roomstate_matrix::Invite;
+use roomstate_node::invite::Invite;
 use roomstate_node::{JobError, Records};
 use tokio::sync::watch;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::RoomId;
-use roomstate_matrix::Invite;
+use roomstate_node::invite::Invite;
 
 use super::entry::{Entry, Membership};
 use super::{Change, Memory};

@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roomstate_event::RoomId;
-use roomstate_matrix::MEMBER;
 use roomstate_node::join::{Joins, SavedJoin};
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
 use roomstate_node::timeline::fingerprint;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_node::{JobError, LiveRoom, MEMBER, Priority, RoomHandle};
 use roomstate_room::Position;
 use tokio::time::timeout;
 

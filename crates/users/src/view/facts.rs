@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use roomstate_event::{EventId, Pdu};
-use roomstate_matrix::{MEMBER, Stripped};
-use roomstate_node::JobError;
+use roomstate_node::invite::Stripped;
 use roomstate_node::member::Member;
+use roomstate_node::{JobError, MEMBER};
 use roomstate_room::Membership;
 
 use crate::extent::Extent;

@@ -1,7 +1,6 @@
 //! What a held room had before a user's leave, kick or ban.
 
-use roomstate_matrix::MEMBER;
-use roomstate_node::LiveRoom;
+use roomstate_node::{LiveRoom, MEMBER};
 use roomstate_room::{Membership, Position};
 
 /// An event and its ancestors. The log before a removal also has other branches, which may follow another

@@ -6,10 +6,10 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use roomstate_event::{EventId, Pdu, is_user_of};
-use roomstate_matrix::{MEMBER, Stripped, preview_for};
+use roomstate_node::invite::{Stripped, preview_for};
 use roomstate_node::member::{Ending, Member};
 use roomstate_node::timeline::{Judge, Token, fingerprint, judge_old};
-use roomstate_node::{JobError, LiveRoom};
+use roomstate_node::{JobError, LiveRoom, MEMBER};
 use roomstate_room::{Membership, Position, StateId};
 
 use super::facts::{Found, Goal, Hole, Key, Part, Result, Resumed, Slice, Step, View, unanswered};
