@@ -6,7 +6,8 @@ use std::sync::Arc;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Client, MatrixError};
 use roomstate_node::rooms::Context;
-use roomstate_node::{JobError, Replicas, copied};
+use roomstate_node::tables;
+use roomstate_node::{JobError, Replicas};
 use roomstate_users::{Membership, Users};
 use serde::{Deserialize, Serialize};
 
@@ -66,10 +67,10 @@ pub(crate) struct Alias {
 impl Api {
     pub fn load(Parts { context, replicas, client, users, host }: Parts) -> Result<Self, JobError> {
         Ok(Self {
-            accounts: Accounts::new(Table::load(copied::ACCOUNTS, &context, &replicas)?),
-            aliases: Table::load(copied::ALIASES, &context, &replicas)?,
-            retired_tokens: Table::load(copied::RETIRED_TOKENS, &context, &replicas)?,
-            owed_invites: OwedInvites::new(Table::load(copied::OWED_INVITES, &context, &replicas)?),
+            accounts: Accounts::new(Table::load(tables::ACCOUNTS, &context, &replicas)?),
+            aliases: Table::load(tables::ALIASES, &context, &replicas)?,
+            retired_tokens: Table::load(tables::RETIRED_TOKENS, &context, &replicas)?,
+            owed_invites: OwedInvites::new(Table::load(tables::OWED_INVITES, &context, &replicas)?),
             registrations: Registrations::default(),
             naming: tokio::sync::Mutex::default(),
             reserved: Default::default(),

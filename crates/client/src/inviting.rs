@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use roomstate_event::{RoomId, json};
 use roomstate_federation::MatrixError;
-use roomstate_node::copied::{OWED_INVITES, Row};
+use roomstate_node::copied::Row;
+use roomstate_node::tables::OWED_INVITES;
 use roomstate_node::{Condition, Draft};
 use roomstate_protocol::Timers;
 use serde_json::{Map, Value, json};
@@ -50,7 +51,7 @@ pub(crate) fn resume(api: &Arc<Api>) {
 
 /// Goes on with those that a replica has handed back, if the row is of this table.
 pub(crate) fn restore(api: &Arc<Api>, row: &Row) {
-    if row.table == OWED_INVITES {
+    if row.is_in(OWED_INVITES) {
         api.owed_invites.table.restore(row);
         retry(api, &String::from_utf8_lossy(&row.key).as_ref().into());
     }

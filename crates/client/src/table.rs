@@ -9,14 +9,14 @@ use roomstate_event::json;
 use roomstate_federation::MatrixError;
 use roomstate_node::copied::{self, Row};
 use roomstate_node::rooms::Context;
-use roomstate_node::{JobError, Records, Replicas};
+use roomstate_node::{JobError, Records, Replicas, tables};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 type Rows<T> = HashMap<String, T>;
 
 pub(crate) struct Table<T> {
-    name: &'static str,
+    name: tables::Table,
     rows: Arc<RwLock<Rows<T>>>,
     records: Records,
     replicas: Replicas,
@@ -37,7 +37,7 @@ struct Stored<T> {
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Table<T> {
     pub fn load(
-        name: &'static str,
+        name: tables::Table,
         context: &Context,
         replicas: &Replicas,
     ) -> Result<Self, JobError> {
@@ -152,7 +152,7 @@ impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Table<T> {
 
     /// Takes up a row that a replica has handed back, if it is of this table.
     pub fn restore(&self, row: &Row) {
-        if row.table == self.name {
+        if row.is_in(self.name) {
             let value = json::from_slice(&row.value).ok().map(|it: Stored<T>| it.value);
             set(&mut self.rows.write(), String::from_utf8_lossy(&row.key).into(), value);
         }

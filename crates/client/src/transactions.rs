@@ -10,6 +10,7 @@ use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::author::Transaction;
 use roomstate_node::rooms::Context;
+use roomstate_node::tables::CLIENT_TRANSACTIONS;
 use roomstate_node::{Draft, JobError, Records};
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +18,6 @@ use crate::accounts::{Session, hash};
 
 const MAX_REMEMBERED: usize = 1 << 16;
 const MAX_ID_BYTES: usize = 255;
-
-/// Each [`Row`], by its number's place in the ring. No replica has it.
-const TABLE: &str = "client transactions";
 
 pub(crate) struct Transactions(Mutex<Remembered>, Records);
 
@@ -55,7 +53,7 @@ impl Transactions {
     pub fn load(context: &Context) -> Result<Self, JobError> {
         let (mut rows, mut remembered): (Vec<Row>, _) = (Vec::new(), Remembered::default());
         let read = context.records.transact(|it| {
-            it.each(TABLE, |_, row| rows.extend(serde_json::from_slice::<Row>(row)))
+            it.each(CLIENT_TRANSACTIONS, |_, row| rows.extend(serde_json::from_slice::<Row>(row)))
         });
         read.map_err(JobError::unavailable)?;
         rows.sort_unstable_by_key(|it| it.number);
@@ -83,7 +81,11 @@ impl Transactions {
             let (number, device_id) = (remembered.next_number, session.device_id.clone());
             let row = Row { number, transaction, device_id, txn_id: txn_id.into() };
             let json = serde_json::to_vec(&row).map_err(MatrixError::internal)?;
-            self.1.put_soon(TABLE, &(number % MAX_REMEMBERED as u64).to_be_bytes(), &json);
+            self.1.put_soon(
+                CLIENT_TRANSACTIONS,
+                &(number % MAX_REMEMBERED as u64).to_be_bytes(),
+                &json,
+            );
             remembered.add(row);
         }
         Ok(scoped)

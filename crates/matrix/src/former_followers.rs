@@ -7,6 +7,7 @@ use std::time::Duration;
 use roomstate_event::{ServerName, server_of};
 use roomstate_federation::{HostPort, now_ms};
 use roomstate_node::rooms::{has_unmet_servers, idle};
+use roomstate_node::tables::REMOVED_SERVERS_RECALLED;
 use roomstate_node::{JobError, LiveRoom, RoomHandle};
 use roomstate_protocol::Timers;
 use roomstate_room::{Membership, Position};
@@ -17,8 +18,6 @@ use super::followers::{add_followers, follow_with};
 use super::outbox::guess_place;
 use super::roster::{LOOK_BACK, MAX_FORMER, roster, store_follower};
 
-/// A room's file that lacks its row is new since the last look.
-const TABLE: &str = "removed servers recalled";
 /// A server that one of our users has removed within this time is told again, however much has come since.
 const RECENT: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -41,8 +40,10 @@ pub(super) async fn keep_recalling(matrix: Matrix, room: RoomHandle) {
 /// The queues do not outlast a lost disk or an import. The followers that are still in the room are found
 /// again, but one that was removed lately may not have been told.
 pub(super) fn recall_removed(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
-    if !room.context.losses.all().is_empty() && room.log_mut().get(TABLE, b"")?.is_none() {
-        room.log_mut().put(TABLE, b"", b"")?;
+    if !room.context.losses.all().is_empty()
+        && room.log_mut().get(REMOVED_SERVERS_RECALLED, b"")?.is_none()
+    {
+        room.log_mut().put(REMOVED_SERVERS_RECALLED, b"", b"")?;
     } else if !has_unmet_servers(room)? {
         return Ok(Vec::new());
     }

@@ -11,6 +11,7 @@ use futures::{StreamExt, stream};
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now};
 use roomstate_node::rooms::{has_unmet_servers, idle, note_all_servers_met, note_unmet_servers};
+use roomstate_node::tables::OLDER_ROOMS_NOTED;
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::time::{sleep, timeout};
@@ -24,8 +25,6 @@ use super::roster::roster;
 const TIMERS: Timers = Timers::DEFAULT;
 /// How many servers of one room are greeted at once.
 pub(super) const GREETED_AT_ONCE: usize = 32;
-/// Has a row once the rooms that an earlier version left in the folder have their notes.
-const TABLE: &str = "older rooms noted";
 
 /// Begins to greet in every room. `found` are those that the folder had at the start.
 pub(super) async fn start(matrix: Matrix, found: Vec<RoomHandle>) {
@@ -60,7 +59,7 @@ pub(super) async fn resume_and_greet(matrix: Matrix) {
 /// Earlier versions did not note what the operator had brought, so any of their rooms may be such.
 async fn note_older_rooms(matrix: &Matrix, found: Vec<RoomHandle>) -> Result<(), JobError> {
     let (records, losses) = (&matrix.rooms.context().records, &matrix.rooms.context().losses);
-    if records.run(|it| it.get(TABLE, &[])).await?.is_some() {
+    if records.run(|it| it.get(OLDER_ROOMS_NOTED, &[])).await?.is_some() {
         return Ok(());
     }
     let note = |room: &mut LiveRoom| Ok(note_unmet_servers(room)?);
@@ -70,7 +69,7 @@ async fn note_older_rooms(matrix: &Matrix, found: Vec<RoomHandle>) -> Result<(),
     if losses.all().iter().flat_map(|it| &it.room_id).any(|it| losses.unreadable(it).is_some()) {
         return Ok(());
     }
-    records.run(|it| it.put(TABLE, &[], &[])).await
+    records.run(|it| it.put(OLDER_ROOMS_NOTED, &[], &[])).await
 }
 
 /// Greets a room's unmet servers, and again after growing pauses those that have not answered.

@@ -3,19 +3,17 @@
 use roomstate_event::{Pdu, ServerName};
 use roomstate_node::JobError;
 use roomstate_node::rooms::membership_of;
+use roomstate_node::tables::KNOCKS;
 
 use super::Matrix;
-
-/// By room and user, that resident's name.
-const TABLE: &str = "knocks";
 
 /// Notes a membership of one of our users that a resident has taken. Any but a knock ends the knock.
 pub(super) async fn note(matrix: &Matrix, event: &Pdu, resident: &str) -> Result<(), JobError> {
     let (key, resident) = (key(event.room_id(), event.sender()), resident.to_owned());
     let (records, membership) = (&matrix.rooms.context().records, membership_of(event));
     match membership.as_deref() {
-        Some("knock") => records.run(move |it| it.put(TABLE, &key, resident.as_bytes())).await,
-        _ => records.run(move |it| it.delete(TABLE, &key)).await,
+        Some("knock") => records.run(move |it| it.put(KNOCKS, &key, resident.as_bytes())).await,
+        _ => records.run(move |it| it.delete(KNOCKS, &key)).await,
     }
 }
 
@@ -26,7 +24,7 @@ pub(super) async fn taker(
     user: &str,
 ) -> Result<Option<ServerName>, JobError> {
     let key = key(room_id, user);
-    let name = matrix.rooms.context().records.run(move |it| it.get(TABLE, &key)).await?;
+    let name = matrix.rooms.context().records.run(move |it| it.get(KNOCKS, &key)).await?;
     Ok(name.map(|it| String::from_utf8_lossy(&it).as_ref().into()))
 }
 

@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, HostPort, MatrixError, Signed, now, sleep_until};
 use roomstate_node::rooms::{Commits, has_unmet_servers, idle_if};
+use roomstate_node::tables::NEWCOMERS;
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, room_path};
 use roomstate_protocol::{Backoff, Time, Timers};
 use roomstate_room::{Effect, Position};
@@ -25,9 +26,6 @@ use super::greetings::{GREETED_AT_ONCE, greet, is_ours, takes_part};
 use super::roster::{LOOK_BACK, roster};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// By newcomer, the resident that has brought its join. The empty key has the last event that was
-/// searched for joins.
-const TABLE: &str = "newcomers";
 /// A resident that is unsure is asked so often. An answer may take one round for each hop of the join.
 const MAX_QUESTIONS: u32 = 12;
 
@@ -221,7 +219,7 @@ fn search(room: &mut LiveRoom, commit: &Commit) -> Result<(), JobError> {
     for name in names.iter().filter(|_| !is_greeted && commit.source != Some(Source::Operator)) {
         if !roster(room)?.has_met(name) && !newcomers(room)?.all.contains_key(name) {
             let row = resident.as_ref().map_or(&[][..], |it| it.as_bytes());
-            room.log_mut().put(TABLE, name.as_bytes(), row)?;
+            room.log_mut().put(NEWCOMERS, name.as_bytes(), row)?;
             newcomers(room)?.all.insert(name.clone(), Newcomer::new(resident.clone()));
         }
     }
@@ -239,12 +237,12 @@ fn joiners(room: &LiveRoom, start: Position, end: Position) -> BTreeSet<ServerNa
 
 fn forget(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobError> {
     newcomers(room)?.all.remove(name);
-    Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
+    Ok(room.log_mut().delete(NEWCOMERS, name.as_bytes())?)
 }
 
 fn store_searched(room: &mut LiveRoom, end: Position) -> Result<(), JobError> {
     let last = room.id_at(end.back(1));
-    Ok(room.log_mut().put(TABLE, &[], last.as_bytes())?)
+    Ok(room.log_mut().put(NEWCOMERS, &[], last.as_bytes())?)
 }
 
 fn newcomers(room: &mut LiveRoom) -> Result<&mut Newcomers, JobError> {
@@ -258,7 +256,7 @@ fn newcomers(room: &mut LiveRoom) -> Result<&mut Newcomers, JobError> {
 fn read(room: &mut LiveRoom) -> Result<Newcomers, JobError> {
     let name_in = |bytes: &[u8]| ServerName::from(&*String::from_utf8_lossy(bytes));
     let (mut all, mut last) = (BTreeMap::new(), None);
-    room.log_mut().each(TABLE, |name, row| match name {
+    room.log_mut().each(NEWCOMERS, |name, row| match name {
         [] => last = row.try_into().ok().map(EventId::from_bytes),
         _ => _ = all.insert(name_in(name), Newcomer::new((!row.is_empty()).then(|| name_in(row)))),
     })?;

@@ -9,6 +9,7 @@ use rand::seq::IteratorRandom;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{MatrixError, now};
 use roomstate_node::rooms::role_as_source;
+use roomstate_node::tables::TO_REFETCH;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 use roomstate_protocol::admission::{Role, Sender};
 use roomstate_protocol::{Backoff, Timers};
@@ -18,8 +19,6 @@ use super::backfill::Backfill;
 use super::{Matrix, RemoteHistory, fetch_with_ancestors, unknown_join};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// By server, the IDs one after another, the newest last.
-const TABLE: &str = "to_refetch";
 /// How many IDs are kept for one server. Older events come as ancestors of the newer ones.
 const MAX_KEPT: usize = 256;
 /// A room with so many rows makes no more for servers outside it, whose names cost nothing.
@@ -156,19 +155,19 @@ async fn fetch_from_stranger(matrix: &Matrix, room: &RoomHandle, from: &Sender, 
 fn senders(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
     let mut names = Vec::new();
     room.log_mut()
-        .each(TABLE, |name, _| names.push(String::from_utf8_lossy(name).as_ref().into()))?;
+        .each(TO_REFETCH, |name, _| names.push(String::from_utf8_lossy(name).as_ref().into()))?;
     Ok(names)
 }
 
 fn read(room: &mut LiveRoom, name: &ServerName) -> Result<Vec<EventId>, JobError> {
-    let row = room.log_mut().get(TABLE, name.as_bytes())?.unwrap_or_default();
+    let row = room.log_mut().get(TO_REFETCH, name.as_bytes())?.unwrap_or_default();
     Ok(row.as_chunks().0.iter().copied().map(EventId::from_bytes).collect())
 }
 
 fn write(room: &mut LiveRoom, name: &ServerName, ids: &[EventId]) -> Result<(), JobError> {
     let row = Vec::from_iter(ids.iter().flat_map(EventId::as_bytes).copied());
     Ok(match ids {
-        [] => room.log_mut().delete(TABLE, name.as_bytes()),
-        _ => room.log_mut().put(TABLE, name.as_bytes(), &row),
+        [] => room.log_mut().delete(TO_REFETCH, name.as_bytes()),
+        _ => room.log_mut().put(TO_REFETCH, name.as_bytes(), &row),
     }?)
 }

@@ -4,20 +4,18 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
 use roomstate_event::{EventId, ServerName};
+use roomstate_node::tables::{FOLLOWERS, FORMER_FOLLOWERS, TAKEN_EVENTS};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-const TABLE: &str = "followers";
 /// A follower that we learn of late gets what is due to it among this many of the newest events, and
 /// our older ones if it lacks them.
 pub(super) const LOOK_BACK: usize = 1024;
-const TAKEN_TABLE: &str = "taken";
 const MAX_TAKEN: usize = 4096;
 /// The key there of the newest event that has been dropped from that table.
 const FORGOTTEN_KEY: &[u8] = b"forgotten";
-const FORMER_TABLE: &str = "former followers";
 pub(super) const MAX_FORMER: usize = 256;
 
 /// Which events a follower gets from us.
@@ -82,20 +80,20 @@ pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
 
 fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
     let (mut roster, mut taken) = (Roster::default(), Vec::new());
-    room.log_mut().each(TABLE, |name, json| {
+    room.log_mut().each(FOLLOWERS, |name, json| {
         if let Ok(follower) = serde_json::from_slice(json) {
             roster.followers.insert(String::from_utf8_lossy(name).as_ref().into(), follower);
             roster.digest ^= digest_of(name);
         }
     })?;
-    room.log_mut().each(FORMER_TABLE, |name, id| {
+    room.log_mut().each(FORMER_FOLLOWERS, |name, id| {
         let name = ServerName::from(&*String::from_utf8_lossy(name));
         roster.former.extend(id.try_into().map(|id| (name, EventId::from_bytes(id))));
     })?;
     room.log_mut()
-        .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
+        .each(TAKEN_EVENTS, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
     roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
-    let forgotten = room.log_mut().get(TAKEN_TABLE, FORGOTTEN_KEY)?;
+    let forgotten = room.log_mut().get(TAKEN_EVENTS, FORGOTTEN_KEY)?;
     let forgotten = forgotten.and_then(|id| id.try_into().ok()).map(EventId::from_bytes);
     roster.last_forgotten = forgotten.map(|id| room.position(&id).unwrap_or(room.end().back(1)));
     Ok(roster)
@@ -110,7 +108,7 @@ pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
 /// follower that we have yet to hear of.
 pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
     let Some(position) = room.position(&id) else { return Ok(()) };
-    room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?;
+    room.log_mut().put(TAKEN_EVENTS, id.as_bytes(), &[])?;
     let Roster { taken, last_forgotten, .. } = roster(room)?;
     taken.insert(position, id);
     let Some((at, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() else {
@@ -118,9 +116,9 @@ pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobErro
     };
     if Some(at) > *last_forgotten {
         *last_forgotten = Some(at);
-        room.log_mut().put(TAKEN_TABLE, FORGOTTEN_KEY, oldest.as_bytes())?;
+        room.log_mut().put(TAKEN_EVENTS, FORGOTTEN_KEY, oldest.as_bytes())?;
     }
-    Ok(room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?)
+    Ok(room.log_mut().delete(TAKEN_EVENTS, oldest.as_bytes())?)
 }
 
 pub(super) fn store_follower(
@@ -134,7 +132,7 @@ pub(super) fn store_follower(
         roster.mistaken.remove(name);
     }
     let json = serde_json::to_vec(&it).map_err(JobError::internal)?;
-    Ok(room.log_mut().put(TABLE, name.as_bytes(), &json)?)
+    Ok(room.log_mut().put(FOLLOWERS, name.as_bytes(), &json)?)
 }
 
 pub(super) fn drop_follower(
@@ -148,7 +146,7 @@ pub(super) fn drop_follower(
         roster.digest ^= digest_of(name.as_bytes());
         set_former(room, name, (!mistaken).then_some(follower.after))?;
     }
-    Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
+    Ok(room.log_mut().delete(FOLLOWERS, name.as_bytes())?)
 }
 
 fn set_former(
@@ -158,9 +156,9 @@ fn set_former(
 ) -> Result<(), JobError> {
     let Some(after) = after else {
         roster(room)?.former.remove(name);
-        return Ok(room.log_mut().delete(FORMER_TABLE, name.as_bytes())?);
+        return Ok(room.log_mut().delete(FORMER_FOLLOWERS, name.as_bytes())?);
     };
-    room.log_mut().put(FORMER_TABLE, name.as_bytes(), after.as_bytes())?;
+    room.log_mut().put(FORMER_FOLLOWERS, name.as_bytes(), after.as_bytes())?;
     let former = &mut roster(room)?.former;
     former.insert(name.clone(), after);
     let crowd = if former.len() > MAX_FORMER { former.clone() } else { BTreeMap::new() };

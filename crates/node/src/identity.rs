@@ -12,15 +12,13 @@ use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use roomstate_event::{ServerName, SigningKey};
 use roomstate_protocol::Timers;
+use roomstate_store::tables::{self, LAST_SIGNING_KEY};
 use roomstate_store::{
-    Cause, Database, Folder, Losses, RoomFiles, copied, private_file, remove_if_there,
-    sync_folder_of,
+    Cause, Database, Folder, Losses, RoomFiles, private_file, remove_if_there, sync_folder_of,
 };
 
 use crate::Records;
 
-/// The public half of the key that the server last ran with, in the row without a name.
-const TABLE: &str = "signing key";
 /// This row is there if that key lay outside the data folder.
 const OUTSIDE: &[u8] = b"outside";
 /// And this one if it lay inside. Earlier versions may have left neither.
@@ -74,7 +72,7 @@ pub(crate) fn check_returning_key(
         fs::read_to_string(path)?.contains(&last.key_id) || last.key_id == key.key_id();
     let is_empty = |records: &mut Database| {
         let mut joins = 0;
-        records.each(copied::JOINS, |_, _| joins += 1)?;
+        records.each(tables::JOINS, |_, _| joins += 1)?;
         Ok(joins + RoomFiles::listed_in(records)?.len() == 0)
     };
     if !is_related && lacks_its_mark(&key, path, data) && records.transact(is_empty)? {
@@ -149,7 +147,7 @@ pub(crate) fn open_server_key(
     earlier: EarlierKeys,
 ) -> Result<SigningKey> {
     let (last, is_outside) = (last_key(records)?, path != folder.signing_key());
-    let was_outside = records.transact(|records| records.get(TABLE, OUTSIDE))?.is_some();
+    let was_outside = records.transact(|records| records.get(LAST_SIGNING_KEY, OUTSIDE))?.is_some();
     let is_retired = |file: &Path| {
         load_key(server, file).is_ok_and(|key| earlier.retired.iter().any(|it| it == key.key_id()))
     };
@@ -169,7 +167,7 @@ pub(crate) fn open_server_key(
          put it at {0}, or set `signing_key`. If it is gone for good, make a new one with: roomstate key {0} --name {server}",
         path.display(),
     );
-    let was_inside = records.transact(|records| records.get(TABLE, INSIDE))?.is_some();
+    let was_inside = records.transact(|records| records.get(LAST_SIGNING_KEY, INSIDE))?.is_some();
     let seems_outside = last.is_some()
         && !was_inside
         && !path.with_added_extension("succession").exists()
@@ -206,17 +204,21 @@ pub(crate) fn open_server_key(
             path.display(),
             public.key_id,
         );
-        records.transact(|records| records.put(TABLE, b"", &serde_json::to_vec(&public)?))?;
+        records.transact(|records| {
+            records.put(LAST_SIGNING_KEY, b"", &serde_json::to_vec(&public)?)
+        })?;
     }
     if (was_outside, was_inside) != (is_outside, !is_outside) {
         let (now, past) = if is_outside { (OUTSIDE, INSIDE) } else { (INSIDE, OUTSIDE) };
-        records.transact(|it| it.put(TABLE, now, b"").and_then(|()| it.delete(TABLE, past)))?;
+        records.transact(|it| {
+            it.put(LAST_SIGNING_KEY, now, b"").and_then(|()| it.delete(LAST_SIGNING_KEY, past))
+        })?;
     }
     Ok(key)
 }
 
 fn last_key(records: &Records) -> Result<Option<PublicHalf>> {
-    let last = records.transact(|records| records.get(TABLE, b""))?;
+    let last = records.transact(|records| records.get(LAST_SIGNING_KEY, b""))?;
     Ok(last.and_then(|json| serde_json::from_slice(&json).ok()))
 }
 

@@ -66,4 +66,4 @@ pub const MEMBER: &str = "m.room.member";
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]
 struct Readme;
-pub use roomstate_store::copied;
+pub use roomstate_store::{copied, tables};

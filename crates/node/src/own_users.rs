@@ -5,7 +5,8 @@
 use std::io;
 
 use roomstate_store::Database;
-use roomstate_store::copied::{self, OWN_USERS};
+use roomstate_store::copied;
+use roomstate_store::tables::OWN_USERS;
 
 use crate::{JobError, Records};
 

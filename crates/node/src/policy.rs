@@ -11,12 +11,11 @@ use futures::future::join_all;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Membership, Position, StateId};
+use roomstate_store::tables::POLICY_ANSWERS;
 
 use crate::policy_server::{Approval, Need, POLICY_TYPES, PolicyServer, Question, is_judged};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
-/// By event ID, whether the policy server has signed the event when we asked.
-const ANSWERS: &str = "policy answers";
 /// How far an entry is followed back in search of the one that was in force for an event.
 const MAX_EARLIER_ENTRIES: usize = 256;
 const MAX_PASSED: usize = 4096;
@@ -75,7 +74,7 @@ pub(crate) fn note_answer(
     id: &EventId,
     is_signed: bool,
 ) -> Result<(), JobError> {
-    Ok(room.log_mut().put(ANSWERS, id.as_bytes(), &[is_signed.into()])?)
+    Ok(room.log_mut().put(POLICY_ANSWERS, id.as_bytes(), &[is_signed.into()])?)
 }
 
 /// The server that must sign a new event.
@@ -152,7 +151,7 @@ impl RoomPolicy {
         if room.slot::<Passed>().0.0.contains(&position) {
             return Ok(Some(true));
         }
-        if let Some(is_signed) = room.log_mut().get(ANSWERS, event.id().as_bytes())? {
+        if let Some(is_signed) = room.log_mut().get(POLICY_ANSWERS, event.id().as_bytes())? {
             return Ok(Some(is_signed == [1]));
         }
         if !is_judged(event) {

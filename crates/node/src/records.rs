@@ -3,7 +3,7 @@
 use std::io;
 
 use roomstate_protocol::Timers;
-use roomstate_store::Database;
+use roomstate_store::{Database, Table};
 
 use crate::{JobError, blocking};
 
@@ -21,7 +21,7 @@ impl Records {
     }
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
-    pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+    pub fn put_soon(&self, table: Table, key: &[u8], value: &[u8]) {
         self.0.put_soon(table, key, value);
     }
 

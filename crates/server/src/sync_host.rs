@@ -14,7 +14,8 @@ use roomstate_node::sync::Host;
 use roomstate_node::{
     JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source, Standing, replicas,
 };
-use roomstate_store::copied::{self, Row};
+use roomstate_store::copied::Row;
+use roomstate_store::tables;
 
 use crate::Server;
 
@@ -239,21 +240,22 @@ impl replicas::Host for SyncHost {
 
 async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
     let borrows_keys = server.rooms.context().settings.federation.borrow_keys;
-    match &*row.table {
-        copied::ACCOUNTS | copied::ALIASES | copied::OWED_INVITES | copied::RETIRED_TOKENS => {
+    let Some(table) = row.table() else { return Ok(()) };
+    match table {
+        tables::ACCOUNTS | tables::ALIASES | tables::OWED_INVITES | tables::RETIRED_TOKENS => {
             server.client_api.get().iter().for_each(|it| it.restore(&row))
         }
-        copied::APPOINTMENTS => server.keys().restore_appointment(&row.key),
-        copied::APPROVALS => server.keys().restore_approval(&row.value),
-        copied::CONVICTIONS => server.witness.convictions().restore(&row.value),
-        copied::OWN_KEYS if borrows_keys => server.keys().restore_own_key(&row.key),
-        copied::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,
-        copied::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
-        copied::PLANS => server.author().note_plan(),
-        copied::RENEWALS => server.renewals.restore(&row),
-        copied::INVITES => server.matrix.restore_invite(&row),
-        copied::OWED_DECLINES => server.matrix.restore_decline(&row),
-        copied::REMOVAL_NOTICES => server.matrix.restore_notice(&row),
+        tables::APPOINTMENTS => server.keys().restore_appointment(&row.key),
+        tables::APPROVALS => server.keys().restore_approval(&row.value),
+        tables::CONVICTIONS => server.witness.convictions().restore(&row.value),
+        tables::OWN_KEYS if borrows_keys => server.keys().restore_own_key(&row.key),
+        tables::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,
+        tables::JOINS => server.joins.restore(Arc::new(server.matrix.clone()), row).await?,
+        tables::PLANS => server.author().note_plan(),
+        tables::RENEWALS => server.renewals.restore(&row),
+        tables::INVITES => server.matrix.restore_invite(&row),
+        tables::OWED_DECLINES => server.matrix.restore_decline(&row),
+        tables::REMOVAL_NOTICES => server.matrix.restore_notice(&row),
         _ => {}
     }
     Ok(())

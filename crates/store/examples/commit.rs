@@ -5,7 +5,10 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
+use roomstate_store::Table;
 use roomstate_store::{Database, Store};
+
+const TABLE: Table = Table::undeclared("table");
 
 const COMMITS: u32 = 2000;
 
@@ -16,7 +19,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let counted = Store::open(&folder.path().join("data"), None, |_| ())?.records;
     let mut micros = [Vec::new(), Vec::new()];
     for number in 0..COMMITS {
-        let put = |database: &mut Database| database.put("table", &number.to_be_bytes(), &[7; 300]);
+        let put = |database: &mut Database| database.put(TABLE, &number.to_be_bytes(), &[7; 300]);
         let start = Instant::now();
         put(&mut uncounted).and_then(|()| uncounted.commit())?;
         micros[0].push(start.elapsed().as_micros());

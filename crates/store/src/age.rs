@@ -10,6 +10,7 @@ use crate::event_ids::sum_of_listed;
 use crate::files::{remove_if_there, unless_failing, unless_gone};
 use crate::folder::{SUCCESSOR_NOTE, have_one_key, replace, successor_of};
 use crate::losses::{REPLACED, has_lost_everywhere, mark_unnoted, record_in, record_recovered_in};
+use crate::tables;
 use crate::{Cause, Database, Folder, RoomFiles, copied, format, signposts};
 
 /// More commits than a crash can have left unnoted.
@@ -85,7 +86,7 @@ pub(crate) fn check(
     }
     if age == Age::Moved {
         // The accounts stay behind, and other servers' rooms know their names, as after an accepted loss.
-        copied::put(records, copied::RETIRED_TOKENS, b"moved", br#"{"key":"moved","value":null}"#)?;
+        copied::put(records, tables::RETIRED_TOKENS, b"moved", br#"{"key":"moved","value":null}"#)?;
     }
     Ok(())
 }

@@ -11,76 +11,11 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use crate::Database;
+use crate::tables::{
+    self, ACCOUNTS, ALIASES, ASSUMPTIONS, DELETED_ROOMS, Fate, INVITES, PLANS, ROW_COUNTERS,
+    ROW_VERSIONS, ROWS_OF_REPLICAS, Table,
+};
 
-/// The accounts of the client API, each with its devices, by user ID.
-pub const ACCOUNTS: &str = "accounts";
-/// This server's room aliases.
-pub const ALIASES: &str = "aliases";
-/// The appointments of notaries that this server has made, as keys without values.
-pub const APPOINTMENTS: &str = "appointments";
-/// The keys that the operator has approved: each decision as JSON, under its hash.
-pub const APPROVALS: &str = "approvals";
-/// The operator's assumptions, by room ID and subject.
-pub const ASSUMPTIONS: &str = "assumptions";
-/// What each fraud proof shows, by the server that it convicts.
-pub const CONVICTIONS: &str = "convictions";
-/// The rooms that the operator has deleted under an earlier version, by room ID.
-pub const DELETED_ROOMS: &str = "deleted rooms";
-/// The [marks](ROOM_MARKS) that a deletion has seen, as keys without values.
-pub const ENDED_MARKS: &str = "ended marks";
-/// Fraud proofs, by the server that they convict.
-pub const FRAUD_PROOFS: &str = "fraud";
-/// The open invites of this server's users.
-pub const INVITES: &str = "invites";
-/// The join by which this server got each room, by room ID.
-pub const JOINS: &str = "joins";
-/// The declines that no server has taken yet.
-pub const OWED_DECLINES: &str = "owed declines";
-/// The invites that clients have asked for with a new room, and that are not made yet, by room ID.
-pub const OWED_INVITES: &str = "owed invites";
-/// The public half of each signing key that this server has run with, as JSON, without a value.
-pub const OWN_KEYS: &str = "own keys";
-/// The users for whom this server has signed a membership of their own, as keys without values.
-pub const OWN_USERS: &str = "own users";
-/// The events with a transaction ID that this server has yet to acknowledge, by transaction.
-pub const PLANS: &str = "plans";
-/// The kicks and bans of which an invited or knocking server has yet to be told, by event ID.
-pub const REMOVAL_NOTICES: &str = "removal notices";
-/// The unfinished renewals of moderators' bans, each under a random key.
-pub const RENEWALS: &str = "renewals";
-/// The hashes of the registration tokens that were in force when a loss was accepted.
-pub const RETIRED_TOKENS: &str = "retired tokens";
-/// Each time that a room came to be wanted: its ID and a random mark, as a key without a value.
-pub const ROOM_MARKS: &str = "room marks";
-/// All those tables.
-pub const TABLES: [&str; 20] = [
-    ACCOUNTS,
-    ALIASES,
-    APPOINTMENTS,
-    APPROVALS,
-    ASSUMPTIONS,
-    CONVICTIONS,
-    DELETED_ROOMS,
-    ENDED_MARKS,
-    FRAUD_PROOFS,
-    INVITES,
-    JOINS,
-    OWED_DECLINES,
-    OWED_INVITES,
-    OWN_KEYS,
-    OWN_USERS,
-    PLANS,
-    REMOVAL_NOTICES,
-    RENEWALS,
-    RETIRED_TOKENS,
-    ROOM_MARKS,
-];
-
-/// The [`Stamp`] of each of our own rows, under its [name](Row::name).
-const VERSIONS_TABLE: &str = "row versions";
-/// The rows that we keep for the replicas, each a stamp and a value.
-const REPLICAS_TABLE: &str = "rows of replicas";
-const COUNTERS_TABLE: &str = "row counters";
 const LAST_VERSION: &[u8] = b"last version";
 const DELETIONS: &[u8] = b"deletions";
 /// Strangers can make and withdraw invites without end. So only this many deletions of one
@@ -95,7 +30,7 @@ const DELETIONS_BETWEEN_PRUNINGS: u64 = 256;
 pub struct Row {
     /// The server whose row it is, unless that is this one.
     pub owner: Option<String>,
-    /// One of the [`TABLES`].
+    /// The name of one of the [`tables()`].
     pub table: String,
     /// Its key there.
     #[serde(with = "as_base64")]
@@ -109,8 +44,13 @@ pub struct Row {
     pub value: Vec<u8>,
 }
 
+/// The tables whose rows are copied.
+pub fn tables() -> impl Iterator<Item = Table> {
+    tables::all().filter(|it| it.fate() == Fate::Copied)
+}
+
 /// Stores one of our own rows.
-pub fn put(records: &mut Database, table: &str, key: &[u8], value: &[u8]) -> io::Result<()> {
+pub fn put(records: &mut Database, table: Table, key: &[u8], value: &[u8]) -> io::Result<()> {
     if records.get(table, key)?.as_deref() == Some(value) {
         return Ok(());
     }
@@ -118,7 +58,7 @@ pub fn put(records: &mut Database, table: &str, key: &[u8], value: &[u8]) -> io:
 }
 
 /// Stores one of our own rows under a new version, even if its value is the same, and returns it.
-pub fn renew(records: &mut Database, table: &str, key: &[u8], value: Vec<u8>) -> io::Result<Row> {
+pub fn renew(records: &mut Database, table: Table, key: &[u8], value: Vec<u8>) -> io::Result<Row> {
     let row = Row { version: next_version(records)?, value, ..Row::own(table, key) };
     row.store(records).map(|()| row)
 }
@@ -130,28 +70,35 @@ pub fn held_version(records: &mut Database, row: &Row) -> io::Result<Option<u64>
 }
 
 /// Deletes one of our own rows, also from the replicas if only they have it.
-pub fn delete(records: &mut Database, table: &str, key: &[u8]) -> io::Result<()> {
-    Row { version: next_version(records)?, is_deleted: true, ..Row::own(table, key) }.store(records)
+pub fn delete(records: &mut Database, table: Table, key: &[u8]) -> io::Result<()> {
+    delete_own(records, &Row::own(table, key))
+}
+
+/// The same for a row that a replica has handed back.
+pub(crate) fn delete_own(records: &mut Database, row: &Row) -> io::Result<()> {
+    let (version, value) = (next_version(records)?, Vec::new());
+    Row { owner: None, version, is_deleted: true, value, ..row.clone() }.store(records)
 }
 
 /// Whether one of our own rows is remembered as deleted.
-pub fn is_deleted(records: &mut Database, table: &str, key: &[u8]) -> io::Result<bool> {
-    let stored = records.get(VERSIONS_TABLE, &Row::own(table, key).name())?;
+pub fn is_deleted(records: &mut Database, table: Table, key: &[u8]) -> io::Result<bool> {
+    let stored = records.get(ROW_VERSIONS, &Row::own(table, key).name())?;
     Ok(stored.as_deref().and_then(Stamp::read).is_some_and(|(stamp, _)| stamp.is_deleted))
 }
 
 /// The keys of our own rows of a table that are remembered as deleted.
-pub(crate) fn deleted_keys(records: &mut Database, table: &str) -> io::Result<Vec<Vec<u8>>> {
-    let rows = stamped_rows(records, VERSIONS_TABLE)?.into_iter();
-    Ok(rows.filter(|it| it.is_deleted && it.table == table).map(|it| it.key).collect())
+pub(crate) fn deleted_keys(records: &mut Database, table: Table) -> io::Result<Vec<Vec<u8>>> {
+    let rows = stamped_rows(records, ROW_VERSIONS)?.into_iter();
+    Ok(rows.filter(|it| it.is_deleted && it.is_in(table)).map(|it| it.key).collect())
 }
 
 /// Keeps our own value against a replica's copy of that row, and says whether we have one.
 pub(crate) fn outrank(records: &mut Database, copy: &Row) -> io::Result<bool> {
-    let Some(value) = records.get(&copy.table, &copy.key)? else { return Ok(false) };
+    let Some(value) = records.get_named(&copy.table, &copy.key)? else { return Ok(false) };
     if held_version(records, copy)? < Some(copy.version) {
         count_on_from(records, copy.version)?;
-        renew(records, &copy.table, &copy.key, value)?;
+        let version = next_version(records)?;
+        Row { owner: None, version, is_deleted: false, value, ..copy.clone() }.store(records)?;
     }
     Ok(true)
 }
@@ -165,7 +112,7 @@ pub(crate) fn may_be_forgotten(records: &mut Database, row: &Row) -> io::Result<
 /// Takes a row from a replica, and says whether it was newer than ours.
 pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
     let held = held_version(records, row)?;
-    let is_known_table = row.owner.is_some() || TABLES.contains(&&*row.table);
+    let is_known_table = row.owner.is_some() || tables().any(|it| row.is_in(it));
     if held >= Some(row.version) || !is_known_table {
         return Ok(false);
     }
@@ -184,17 +131,17 @@ pub fn last_version(records: &mut Database) -> io::Result<u64> {
 pub(crate) fn highest_version(
     records: &mut Database,
     owner: &str,
-    table: &str,
+    table: Table,
     prefix: &[u8],
 ) -> io::Result<Option<u64>> {
     let start = Row { owner: Some(owner.into()), ..Row::own(table, prefix) }.name();
-    let rows = stamped_rows(records, REPLICAS_TABLE)?.into_iter();
+    let rows = stamped_rows(records, ROWS_OF_REPLICAS)?.into_iter();
     Ok(rows.filter(|it| it.name().starts_with(&start)).map(|it| it.version).max())
 }
 
 /// The servers whose rows are kept here. One that is taken off the list of replicas stays among them.
 pub fn owners(records: &mut Database) -> io::Result<BTreeSet<String>> {
-    Ok(stamped_rows(records, REPLICAS_TABLE)?.into_iter().filter_map(|it| it.owner).collect())
+    Ok(stamped_rows(records, ROWS_OF_REPLICAS)?.into_iter().filter_map(|it| it.owner).collect())
 }
 
 /// How many rows have been deleted here, ours and those of the replicas.
@@ -210,17 +157,17 @@ pub fn list(
     own_since: Option<u64>,
     enough_bytes: usize,
 ) -> io::Result<Vec<Row>> {
-    let mut stamped = stamped_rows(records, VERSIONS_TABLE)?;
+    let mut stamped = stamped_rows(records, ROW_VERSIONS)?;
     if own_since.is_none() {
-        stamped.extend(stamped_rows(records, REPLICAS_TABLE)?);
+        stamped.extend(stamped_rows(records, ROWS_OF_REPLICAS)?);
     }
     stamped.retain(|row| Some(row.version) > own_since && *row.name() > *after);
     let (mut rows, mut bytes) = (Vec::new(), 0);
     for row in stamped {
         let value = match row.owner {
-            None => records.get(&row.table, &row.key)?,
+            None => records.get_named(&row.table, &row.key)?,
             Some(_) => {
-                records.get(REPLICAS_TABLE, &row.name())?.map(|it| it[Stamp::BYTES..].into())
+                records.get(ROWS_OF_REPLICAS, &row.name())?.map(|it| it[Stamp::BYTES..].into())
             }
         };
         let row = Row { value: value.unwrap_or_default(), ..row };
@@ -241,17 +188,19 @@ pub(crate) fn salvage(
     key: &[u8],
     value: &[u8],
 ) -> io::Result<()> {
-    let stamp = Stamp::read(value).filter(|_| table == VERSIONS_TABLE);
+    let stamp = Stamp::read(value).filter(|_| table == ROW_VERSIONS.name());
     match stamp.and_then(|(stamp, _)| Row::without_value(key, stamp)) {
-        Some(row) if row.is_deleted => rescued.delete(&row.table, &row.key)?,
+        Some(row) if row.is_deleted => rescued.delete_named(&row.table, &row.key)?,
         // Its value may have been replaced since, so a replica's copy of this version has to win.
-        Some(row) if [ACCOUNTS, ALIASES, ASSUMPTIONS, INVITES, PLANS].contains(&&*row.table) => {
+        Some(row)
+            if [ACCOUNTS, ALIASES, ASSUMPTIONS, INVITES, PLANS].iter().any(|it| row.is_in(*it)) =>
+        {
             let doubted = Stamp { version: row.version.saturating_sub(1), is_deleted: false };
-            return rescued.put(table, key, &doubted.to_bytes());
+            return rescued.put_named(table, key, &doubted.to_bytes());
         }
         _ => {}
     }
-    rescued.put(table, key, value)
+    rescued.put_named(table, key, value)
 }
 
 /// Gives the rows of an older version of this program their first version. A row that damage has
@@ -259,25 +208,21 @@ pub(crate) fn salvage(
 pub(crate) fn reconcile(records: &mut Database) -> io::Result<()> {
     // A look-up reads each large row that it passes, so one pass over the tables is much quicker.
     let mut names = BTreeSet::new();
-    for table in TABLES {
+    for table in tables() {
         records.each(table, |key, _| _ = names.insert(Row::own(table, key).name()))?;
     }
-    for row in stamped_rows(records, VERSIONS_TABLE)? {
-        match names.contains(&row.name()) || records.get(&row.table, &row.key)?.is_some() {
+    for row in stamped_rows(records, ROW_VERSIONS)? {
+        match names.contains(&row.name()) || records.get_named(&row.table, &row.key)?.is_some() {
             // A repair has brought back a deletion that was undone, and it must not be carried out.
-            true if row.is_deleted && row.table == DELETED_ROOMS => {
-                records.delete(&row.table, &row.key)?
+            true if row.is_deleted && row.is_in(DELETED_ROOMS) => {
+                records.delete_named(&row.table, &row.key)?
             }
-            is_there if is_there == row.is_deleted => {
-                records.delete(VERSIONS_TABLE, &row.name())?
-            }
+            is_there if is_there == row.is_deleted => records.delete(ROW_VERSIONS, &row.name())?,
             _ => {}
         }
     }
-    records.each(VERSIONS_TABLE, |name, _| _ = names.remove(name))?;
-    names
-        .iter()
-        .try_for_each(|name| records.put(VERSIONS_TABLE, name, &Stamp::default().to_bytes()))
+    records.each(ROW_VERSIONS, |name, _| _ = names.remove(name))?;
+    names.iter().try_for_each(|name| records.put(ROW_VERSIONS, name, &Stamp::default().to_bytes()))
 }
 
 impl Row {
@@ -287,13 +232,23 @@ impl Row {
             .join(&0)
     }
 
+    /// Its table, unless that is of another version.
+    pub fn table(&self) -> Option<Table> {
+        tables::all().find(|it| self.is_in(*it))
+    }
+
+    /// Whether it is a row of this table.
+    pub fn is_in(&self, table: Table) -> bool {
+        self.table == table.name()
+    }
+
     /// How much it counts towards a full [list].
     pub fn bytes(&self) -> usize {
         self.name().len() + self.value.len()
     }
 
-    pub(crate) fn own(table: &str, key: &[u8]) -> Self {
-        let (table, key) = (table.into(), key.into());
+    pub(crate) fn own(table: Table, key: &[u8]) -> Self {
+        let (table, key) = (table.name().into(), key.into());
         Self { owner: None, table, key, version: 0, is_deleted: false, value: Vec::new() }
     }
 
@@ -301,24 +256,20 @@ impl Row {
         let mut parts = name.splitn(3, |byte| *byte == 0);
         let (owner, table) = (str::from_utf8(parts.next()?).ok()?, parts.next()?);
         let owner = (!owner.is_empty()).then(|| owner.into());
-        Some(Self {
-            owner,
-            version,
-            is_deleted,
-            ..Self::own(str::from_utf8(table).ok()?, parts.next()?)
-        })
+        let (table, key) = (str::from_utf8(table).ok()?.into(), parts.next()?.into());
+        Some(Self { owner, table, key, version, is_deleted, value: Vec::new() })
     }
 
-    fn stamp_table(&self) -> &'static str {
-        if self.owner.is_none() { VERSIONS_TABLE } else { REPLICAS_TABLE }
+    fn stamp_table(&self) -> Table {
+        if self.owner.is_none() { ROW_VERSIONS } else { ROWS_OF_REPLICAS }
     }
 
     fn store(&self, records: &mut Database) -> io::Result<()> {
         let mut stamp = Stamp { version: self.version, is_deleted: self.is_deleted }.to_bytes();
         match self.owner {
             Some(_) => stamp.extend(&self.value),
-            None if self.is_deleted => records.delete(&self.table, &self.key)?,
-            None => records.put(&self.table, &self.key, &self.value)?,
+            None if self.is_deleted => records.delete_named(&self.table, &self.key)?,
+            None => records.put_named(&self.table, &self.key, &self.value)?,
         }
         records.put(self.stamp_table(), &self.name(), &stamp)?;
         if self.is_deleted { count_deletion(records) } else { Ok(()) }
@@ -346,7 +297,7 @@ impl Stamp {
     }
 }
 
-fn stamped_rows(records: &mut Database, table: &str) -> io::Result<Vec<Row>> {
+fn stamped_rows(records: &mut Database, table: Table) -> io::Result<Vec<Row>> {
     let mut rows = Vec::new();
     records.each(table, |name, stored| {
         rows.extend(Stamp::read(stored).and_then(|(stamp, _)| Row::without_value(name, stamp)));
@@ -367,18 +318,16 @@ fn count_deletion(records: &mut Database) -> io::Result<()> {
     if !deletions.is_multiple_of(DELETIONS_BETWEEN_PRUNINGS) {
         return Ok(());
     }
-    let mut deleted = stamped_rows(records, VERSIONS_TABLE)?;
-    deleted.extend(stamped_rows(records, REPLICAS_TABLE)?);
+    let mut deleted = stamped_rows(records, ROW_VERSIONS)?;
+    deleted.extend(stamped_rows(records, ROWS_OF_REPLICAS)?);
     deleted.retain(|row| row.is_deleted);
     deleted.sort_by_key(|row| std::cmp::Reverse(row.version));
     let mut counts = BTreeMap::<_, usize>::new();
     for row in &deleted {
         let newer = counts.entry((&row.owner, &row.table)).or_default();
         *newer += 1;
-        let most = match &*row.table {
-            PLANS => MAX_REMEMBERED_PLAN_DELETIONS,
-            _ => MAX_REMEMBERED_DELETIONS,
-        };
+        let most =
+            if row.is_in(PLANS) { MAX_REMEMBERED_PLAN_DELETIONS } else { MAX_REMEMBERED_DELETIONS };
         if *newer > most {
             records.delete(row.stamp_table(), &row.name())?;
         }
@@ -403,12 +352,12 @@ fn raise_counter(records: &mut Database, key: &[u8], value: u64) -> io::Result<(
 }
 
 fn counter(records: &mut Database, key: &[u8]) -> io::Result<u64> {
-    let stored = records.get(COUNTERS_TABLE, key)?;
+    let stored = records.get(ROW_COUNTERS, key)?;
     Ok(stored.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes))
 }
 
 fn set_counter(records: &mut Database, key: &[u8], value: u64) -> io::Result<()> {
-    records.put(COUNTERS_TABLE, key, &value.to_le_bytes())
+    records.put(ROW_COUNTERS, key, &value.to_le_bytes())
 }
 
 mod as_base64 {

@@ -17,6 +17,7 @@ use crate::files::{close_to_others, lacks_descriptors, private_file, sync_folder
 use crate::frozen::{Freezer, Frozen};
 use crate::record_counts::{self, RecordCounts};
 use crate::syncing::{Syncing, Unsynced};
+use crate::tables::{TALLY, Table};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file.
 const SETUP_BEFORE_JOURNAL: &str = "
@@ -54,7 +55,6 @@ const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 /// room keeps its log short. A large room takes in backlogs, which would fill a short one at once.
 const JOURNAL_PAGES: RangeInclusive<u64> = 64..=1024;
 
-pub(crate) const COUNTS_TABLE: &str = "tally";
 /// Checking the records of a larger file would delay the start further. Each is checked when it is
 /// read, and all are in the background.
 const MAX_BYTES_CHECKED_AT_ONCE: u64 = 64 << 20;
@@ -194,8 +194,7 @@ impl Database {
     }
 
     fn stored_counts(&mut self) -> io::Result<RecordCounts> {
-        let rows =
-            record_counts::ROWS.iter().filter_map(|key| self.get(COUNTS_TABLE, key).transpose());
+        let rows = record_counts::ROWS.iter().filter_map(|key| self.get(TALLY, key).transpose());
         let bytes = rows.collect::<io::Result<Vec<_>>>()?.concat();
         if bytes.is_empty() {
             Ok(RecordCounts::default())
@@ -357,8 +356,8 @@ impl Database {
         for (key, value) in
             record_counts::ROWS.iter().zip(self.counts.to_bytes().chunks(record_counts::ROW_BYTES))
         {
-            let stored = checksum::wrap(place_of_row(COUNTS_TABLE, key), value);
-            self.write(PUT, (COUNTS_TABLE, key, stored))?;
+            let stored = checksum::wrap(place_of_row(TALLY.name(), key), value);
+            self.write(PUT, (TALLY.name(), key, stored))?;
         }
         self.limit_journal()?;
         self.execute("COMMIT", [])?;
@@ -475,29 +474,43 @@ impl Database {
     }
 
     /// Stores a row, in place of any that had its key.
-    pub fn put(&mut self, table: &str, key: &[u8], value: &[u8]) -> io::Result<()> {
+    pub fn put(&mut self, table: Table, key: &[u8], value: &[u8]) -> io::Result<()> {
+        self.put_named(table.name(), key, value)
+    }
+
+    /// Reads a row's value.
+    pub fn get(&mut self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.get_named(table.name(), key)
+    }
+
+    /// Removes a row, if it is there.
+    pub fn delete(&mut self, table: Table, key: &[u8]) -> io::Result<()> {
+        self.delete_named(table.name(), key)
+    }
+
+    /// A repair and a replica's rows bring their tables' names, which may be another version's.
+    pub(crate) fn put_named(&mut self, table: &str, key: &[u8], value: &[u8]) -> io::Result<()> {
         let old = self.stored(table, key)?.unwrap_or_default();
         let new = checksum::wrap(place_of_row(table, key), value);
         self.counts.replace_row(&old, &new);
         self.write(PUT, (table, key, new)).map(drop)
     }
 
-    /// Reads a row's value.
-    pub fn get(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+    pub(crate) fn get_named(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         let Some(stored) = self.stored(table, key)? else { return Ok(None) };
         let value = checksum::unwrap(place_of_row(table, key), &stored);
         Ok(Some(value.map_err(|error| self.fail(error))?.to_vec()))
     }
 
-    /// Removes a row, if it is there.
-    pub fn delete(&mut self, table: &str, key: &[u8]) -> io::Result<()> {
+    pub(crate) fn delete_named(&mut self, table: &str, key: &[u8]) -> io::Result<()> {
         let Some(old) = self.stored(table, key)? else { return Ok(()) };
         self.counts.replace_row(&old, &[]);
         self.write("DELETE FROM blobs WHERE shelf = ? AND name = ?", (table, key)).map(drop)
     }
 
     /// Visits the key and value of every row of a table, in the order of their keys.
-    pub fn each(&mut self, table: &str, mut visit: impl FnMut(&[u8], &[u8])) -> io::Result<()> {
+    pub fn each(&mut self, table: Table, mut visit: impl FnMut(&[u8], &[u8])) -> io::Result<()> {
+        let table = table.name();
         self.query("SELECT name, value FROM blobs WHERE shelf = ? ORDER BY name", [table], |row| {
             let key = blob(row, 0)?;
             visit(key, checksum::unwrap(place_of_row(table, key), blob(row, 1)?)?);
@@ -508,16 +521,31 @@ impl Database {
     /// The same for the rows whose keys are in a range.
     pub fn each_in(
         &mut self,
-        table: &str,
+        table: Table,
         keys: Range<&[u8]>,
         mut visit: impl FnMut(&[u8], &[u8]),
     ) -> io::Result<()> {
+        let table = table.name();
         let sql = "SELECT name, value FROM blobs WHERE shelf = ? AND name >= ? AND name < ? ORDER BY name";
         self.query(sql, (table, keys.start, keys.end), |row| {
             let key = blob(row, 0)?;
             visit(key, checksum::unwrap(place_of_row(table, key), blob(row, 1)?)?);
             Ok(())
         })
+    }
+
+    /// The keys that begin with `prefix`, in their order.
+    pub fn keys_under(&mut self, table: Table, prefix: &[u8]) -> io::Result<Vec<Vec<u8>>> {
+        let mut keys = Vec::new();
+        let visit = |key: &[u8], _: &[u8]| keys.extend(key.starts_with(prefix).then(|| key.into()));
+        match prefix.iter().rposition(|byte| *byte < u8::MAX) {
+            Some(last) => {
+                let end = [&prefix[..last], &[prefix[last] + 1]].concat();
+                self.each_in(table, prefix..&end, visit)?;
+            }
+            None => self.each(table, visit)?,
+        }
+        Ok(keys)
     }
 
     /// A row's value with its checksum, unchecked.
@@ -549,7 +577,7 @@ impl Database {
             // A flipped bit can change a column's type alone, which hides the row from look-ups.
             let table = row.get_ref(0).map_err(damage)?.as_str().map_err(damage)?;
             let (key, stored) = (blob(row, 1)?, blob(row, 2)?);
-            if table == COUNTS_TABLE { Ok(()) } else { visit(table, key, stored) }
+            if table == TALLY.name() { Ok(()) } else { visit(table, key, stored) }
         })
     }
 
@@ -788,15 +816,17 @@ fn copy_of(error: &io::Error) -> io::Error {
 mod tests {
     use super::*;
 
+    const TABLE: Table = Table::undeclared("table");
+
     #[test]
     fn a_thawed_file_goes_on_with_durable_commits() {
         let folder = tempfile::tempdir().unwrap();
         let [path, copy] = ["room.db", "copy.db"].map(|it| folder.path().join(it));
         let mut database = Database::open(&path).unwrap();
-        database.defer_syncs().and_then(|()| database.put("table", b"before", b"")).unwrap();
+        database.defer_syncs().and_then(|()| database.put(TABLE, b"before", b"")).unwrap();
         let _under_way = database.write_commit().unwrap();
         database.freeze().map(drop).and_then(|()| database.thaw()).unwrap();
-        database.put("table", b"after", b"").and_then(|()| database.commit()).unwrap();
+        database.put(TABLE, b"after", b"").and_then(|()| database.commit()).unwrap();
         assert_eq!(Database::open(&path).unwrap_err().kind(), io::ErrorKind::ResourceBusy);
 
         for extension in ["db", "db-wal"] {
@@ -805,7 +835,7 @@ mod tests {
         let mut keys = Vec::new();
         Database::open_checked(&copy)
             .unwrap()
-            .each("table", |key, _| keys.push(key.to_vec()))
+            .each(TABLE, |key, _| keys.push(key.to_vec()))
             .unwrap();
         assert_eq!(keys, [&b"after"[..], b"before"]);
     }

@@ -9,17 +9,16 @@ use roomstate_event::EventId;
 use roomstate_room::{Position, Room};
 
 use crate::event_sum::EventSum;
+use crate::tables::STORED_IDS;
 use crate::{Database, Remains};
 
-/// It sorts just before the record counts, so its last row is on a page that each commit writes anyway.
-pub(crate) const TABLE: &str = "stored ids";
 /// A row's key is its number, big-endian.
 const IDS_IN_A_ROW: usize = 16;
 
 /// The events that a room's file lists.
 pub(crate) fn sum_of_listed(database: &mut Database) -> io::Result<EventSum> {
     let mut all = EventSum::default();
-    database.each(TABLE, |_, ids| all = ids.as_chunks().0.iter().fold(all, EventSum::with))?;
+    database.each(STORED_IDS, |_, ids| all = ids.as_chunks().0.iter().fold(all, EventSum::with))?;
     Ok(all)
 }
 
@@ -46,14 +45,14 @@ pub fn list_event_ids(room: &mut Room<Database>) -> io::Result<()> {
     let mut first = rows;
     while first > 0 {
         let (key, ids) = row(room, first - 1);
-        if room.log_mut().get(TABLE, &key)? == Some(ids) {
+        if room.log_mut().get(STORED_IDS, &key)? == Some(ids) {
             break;
         }
         first -= 1;
     }
     (first..rows).try_for_each(|number| {
         let (key, ids) = row(room, number);
-        room.log_mut().put(TABLE, &key, &ids)
+        room.log_mut().put(STORED_IDS, &key, &ids)
     })
 }
 
@@ -61,7 +60,9 @@ pub fn list_event_ids(room: &mut Room<Database>) -> io::Result<()> {
 pub(crate) fn listed_in(remains: &Remains) -> io::Result<Vec<Option<EventId>>> {
     let mut listed = Vec::new();
     remains.each_row(|table, key, ids| {
-        if let (TABLE, Ok(number)) = (table, key.try_into()) {
+        if table == STORED_IDS.name()
+            && let Ok(number) = key.try_into()
+        {
             let first = u32::from_be_bytes(number) as usize * IDS_IN_A_ROW;
             listed.resize(listed.len().max(first + IDS_IN_A_ROW), None);
             let ids = ids.as_chunks().0.iter().map(|id| Some(EventId::from_bytes(*id)));

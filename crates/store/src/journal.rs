@@ -14,9 +14,9 @@ use std::path::Path;
 use std::{fs, io};
 
 use crate::checksum::place_of_row;
-use crate::database::COUNTS_TABLE;
 use crate::files::{is_bad_sector, journal_of};
 use crate::pages::{self, PAGE_BYTES, number_at};
+use crate::tables::TALLY;
 use crate::{Folder, record_counts};
 
 const SECTOR_BYTES: usize = 4096;
@@ -83,8 +83,8 @@ impl Journal {
         let cells = (0..self.frames.len()).flat_map(|it| pages::cells(self.page(it), |_| None));
         let commits = cells.filter_map(|cell| {
             let [table, key, stored] = cell.columns()?;
-            (table == COUNTS_TABLE.as_bytes() && key == record_counts::ROWS[1]).then_some(())?;
-            let value = crate::checksum::unwrap(place_of_row(COUNTS_TABLE, key), stored).ok()?;
+            (table == TALLY.name().as_bytes() && key == record_counts::ROWS[1]).then_some(())?;
+            let value = crate::checksum::unwrap(place_of_row(TALLY.name(), key), stored).ok()?;
             Some(u64::from_le_bytes(*value.first_chunk()?))
         });
         commits.max()

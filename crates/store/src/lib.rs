@@ -38,6 +38,7 @@ mod room_files;
 mod signposts;
 mod store;
 mod syncing;
+pub mod tables;
 pub mod transactions;
 
 pub use checksum::is_damage;
@@ -59,6 +60,7 @@ pub use remains::Remains;
 pub use room_files::{RoomFiles, is_unreadable};
 pub use store::Store;
 pub use syncing::Unsynced;
+pub use tables::Table;
 
 #[cfg(doctest)]
 #[doc = include_str!("../README.md")]

@@ -15,9 +15,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::tables::{KNOWN_LOSSES, Table};
 use crate::{Database, Folder, Records};
 
-const TABLE: &str = "losses";
 const LIST: &[u8] = b"list";
 const LAST_SERIAL: &[u8] = b"last serial";
 /// The serial number of the newest loss that was accepted while it might have cost records.
@@ -219,7 +219,7 @@ impl Losses {
 
     /// The rows of a table in the server's records, which are JSON. One that cannot be read costs
     /// only itself, as a known loss.
-    pub fn readable_rows<T: DeserializeOwned>(&self, table: &str) -> io::Result<Vec<T>> {
+    pub fn readable_rows<T: DeserializeOwned>(&self, table: Table) -> io::Result<Vec<T>> {
         let (mut rows, mut unreadable) = (Vec::new(), Vec::new());
         self.records.transact(|records| {
             records.each(table, |key, json| match roomstate_event::json::from_slice(json) {
@@ -390,7 +390,9 @@ pub fn intact_stretch(records: &mut Database, random: u64) -> io::Result<u64> {
     let serial = read::<u64>(records, LAST_SERIAL)?;
     match read::<Option<(u64, u64)>>(records, STRETCH)? {
         Some((since, stretch)) if since == serial => Ok(stretch),
-        _ => records.put(TABLE, STRETCH, &serde_json::to_vec(&(serial, random))?).map(|()| random),
+        _ => records
+            .put(KNOWN_LOSSES, STRETCH, &serde_json::to_vec(&(serial, random))?)
+            .map(|()| random),
     }
 }
 
@@ -466,10 +468,10 @@ pub(crate) fn has_lost_everywhere(records: &mut Database) -> io::Result<bool> {
 }
 
 fn read<T: Default + for<'a> Deserialize<'a>>(records: &mut Database, key: &[u8]) -> io::Result<T> {
-    let json = records.get(TABLE, key)?;
+    let json = records.get(KNOWN_LOSSES, key)?;
     Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?.unwrap_or_default())
 }
 
 fn write(records: &mut Database, key: &[u8], value: &impl Serialize) -> io::Result<()> {
-    records.put(TABLE, key, &serde_json::to_vec(value)?)
+    records.put(KNOWN_LOSSES, key, &serde_json::to_vec(value)?)
 }

@@ -11,18 +11,12 @@ use std::io;
 use roomstate_event::RoomId;
 
 use crate::Database;
-use crate::copied::{self, ASSUMPTIONS, DELETED_ROOMS, ENDED_MARKS, JOINS, ROOM_MARKS, Row};
+use crate::copied::{self, Row};
 use crate::losses::has_lost_everywhere;
-
-/// For each room that the operator has deleted on this disk, the last version of a row at that time.
-const STANDING_TABLE: &str = "standing deletions";
-
-/// One row, which is empty until this version has first marked all the folder's rooms.
-pub(crate) const MARKING_TABLE: &str = "last marking";
-
-/// By room, when the server began to hold it, last spoke in it as a member, or last had a loss of it. No
-/// other trace of a restore is left in an earlier version's folder.
-const LAST_LOSS_TABLE: &str = "own events since";
+use crate::tables::{
+    ASSUMPTIONS, DELETED_ROOMS, ENDED_MARKS, JOINS, LAST_MARKING, OWN_EVENTS_SINCE, ROOM_MARKS,
+    STANDING_DELETIONS, Table,
+};
 
 pub(crate) type Mark = [u8; 16];
 
@@ -75,7 +69,7 @@ pub(crate) fn deleted_rooms(records: &mut Database) -> io::Result<BTreeSet<RoomI
 
 /// Gives a room a mark that no deletion has seen.
 pub(crate) fn give_new(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-    records.delete(STANDING_TABLE, room_id.as_bytes())?;
+    records.delete(STANDING_DELETIONS, room_id.as_bytes())?;
     give(records, room_id, &rand::random())
 }
 
@@ -91,16 +85,16 @@ pub(crate) fn end_all(records: &mut Database, room_id: &RoomId) -> io::Result<()
     // A deletion that is repeated gets a new version too, which no earlier join has seen.
     copied::renew(records, ENDED_MARKS, &key_of(room_id, &FIRST), Vec::new())?;
     let version = copied::next_version(records)?;
-    records.put(STANDING_TABLE, room_id.as_bytes(), &version.to_be_bytes())
+    records.put(STANDING_DELETIONS, room_id.as_bytes(), &version.to_be_bytes())
 }
 
 /// Ends a mark that a replica hands back only after the operator has deleted its room here. A mark that
 /// was given in the knowledge of that deletion has a higher version, whatever the clock said.
 fn end_if_overtaken(records: &mut Database, row: &Row) -> io::Result<()> {
-    let Some((room_id, _)) = parse(&row.key).filter(|_| row.table == ROOM_MARKS) else {
+    let Some((room_id, _)) = parse(&row.key).filter(|_| row.is_in(ROOM_MARKS)) else {
         return Ok(());
     };
-    match records.get(STANDING_TABLE, room_id.as_bytes())? {
+    match records.get(STANDING_DELETIONS, room_id.as_bytes())? {
         Some(deletion) if *deletion > row.version.to_be_bytes()[..] => {
             copied::put(records, ENDED_MARKS, &row.key, b"")
         }
@@ -111,8 +105,8 @@ fn end_if_overtaken(records: &mut Database, row: &Row) -> io::Result<()> {
 /// A disk that has gone back may have deletions that were undone since, so they end nothing more.
 pub(crate) fn doubt_deletions(records: &mut Database) -> io::Result<()> {
     let mut rooms = Vec::new();
-    records.each(STANDING_TABLE, |key, _| rooms.push(key.to_vec()))?;
-    rooms.iter().try_for_each(|key| records.delete(STANDING_TABLE, key))
+    records.each(STANDING_DELETIONS, |key, _| rooms.push(key.to_vec()))?;
+    rooms.iter().try_for_each(|key| records.delete(STANDING_DELETIONS, key))
 }
 
 /// Marks what an intact folder of an earlier version wants: the `held` rooms, and the joined and the
@@ -125,7 +119,7 @@ pub(crate) fn give_first(records: &mut Database, held: Vec<RoomId>) -> io::Resul
     for room_id in wanted {
         let marks = Marks::of(records, &room_id)?;
         if !marks.is_deleted() && !marks.is_wanted() {
-            let wanted_ms = records.get(LAST_LOSS_TABLE, room_id.as_bytes())?;
+            let wanted_ms = records.get(OWN_EVENTS_SINCE, room_id.as_bytes())?;
             let wanted_ms =
                 wanted_ms.and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes);
             copied::merge(records, &first_row(&room_id, version.max(wanted_ms)))?;
@@ -151,9 +145,9 @@ fn end_first_if_older(records: &mut Database, deletion: &Row) -> io::Result<()> 
 /// Such a folder cannot have made that row, and the replica knows of no later one. So it is a backup to which
 /// the operator has gone back after an upgrade, and has run since. Its word is the later, whatever the clock said.
 fn word_after_rollback(records: &mut Database, row: &Row) -> io::Result<Option<(RoomId, Marks)>> {
-    let is_mark = [ROOM_MARKS, ENDED_MARKS].contains(&&*row.table);
+    let is_mark = row.is_in(ROOM_MARKS) || row.is_in(ENDED_MARKS);
     let Some((room_id, _)) = parse(&row.key).filter(|_| is_mark) else { return Ok(None) };
-    let is_just_converted = records.get(MARKING_TABLE, b"")?.is_some_and(|it| it.is_empty());
+    let is_just_converted = records.get(LAST_MARKING, b"")?.is_some_and(|it| it.is_empty());
     if !is_just_converted || has_lost_everywhere(records)? {
         return Ok(None);
     }
@@ -187,29 +181,29 @@ pub struct HandBack {
 impl HandBack {
     /// Takes one row, and says whether that has changed it here.
     pub fn take(&mut self, records: &mut Database, row: &Row) -> io::Result<bool> {
-        match (&*row.table, parse(&row.key)) {
-            (ROOM_MARKS, Some((room_id, mark))) => {
+        match (row.table(), parse(&row.key)) {
+            (Some(ROOM_MARKS), Some((room_id, mark))) => {
                 self.theirs.entry(room_id).or_default().given.insert(mark);
             }
-            (ENDED_MARKS, Some((room_id, mark))) => {
+            (Some(ENDED_MARKS), Some((room_id, mark))) => {
                 self.theirs.entry(room_id).or_default().ended.insert(mark);
             }
-            (DELETED_ROOMS, _) if !row.is_deleted => {
+            (Some(DELETED_ROOMS), _) if !row.is_deleted => {
                 self.theirs.entry(room_id_in(&row.key)).or_default().has_old_deletion = true;
                 end_first_if_older(records, row)?;
             }
-            (JOINS | ASSUMPTIONS, _) if row.is_deleted => {
+            (Some(JOINS | ASSUMPTIONS), _) if row.is_deleted => {
                 self.put_off.push((room_of(row), row.clone()));
                 return Ok(false);
             }
             // A disk that has lost nothing lacks such a row only because it has deleted it.
             _ if copied::may_be_forgotten(records, row)? && !has_lost_everywhere(records)? => {
                 if !row.is_deleted {
-                    copied::delete(records, &row.table, &row.key)?;
+                    copied::delete_own(records, row)?;
                 }
                 return Ok(false);
             }
-            (JOINS | ASSUMPTIONS, _) if has_standing_deletion(records, &room_of(row))? => {
+            (Some(JOINS | ASSUMPTIONS), _) if has_standing_deletion(records, &room_of(row))? => {
                 self.put_off.push((room_of(row), row.clone()));
                 return Ok(false);
             }
@@ -231,7 +225,7 @@ impl HandBack {
             if !row.is_deleted {
                 let is_ended = Marks::of(records, &room_id)?.is_deleted();
                 match copied::merge(records, &row)? {
-                    true if is_ended => copied::delete(records, &row.table, &row.key)?,
+                    true if is_ended => copied::delete_own(records, &row)?,
                     is_news => changed.extend(is_news.then_some(row)),
                 }
                 continue;
@@ -252,7 +246,7 @@ impl HandBack {
 }
 
 fn has_standing_deletion(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
-    Ok(records.get(STANDING_TABLE, room_id.as_bytes())?.is_some())
+    Ok(records.get(STANDING_DELETIONS, room_id.as_bytes())?.is_some())
 }
 
 /// Of a join or an assumption.
@@ -273,7 +267,7 @@ pub(crate) fn room_id_in(key: &[u8]) -> RoomId {
     RoomId::from(&*String::from_utf8_lossy(key))
 }
 
-fn listed_in(records: &mut Database, table: &str, room_id: &RoomId) -> io::Result<BTreeSet<Mark>> {
+fn listed_in(records: &mut Database, table: Table, room_id: &RoomId) -> io::Result<BTreeSet<Mark>> {
     let [first, end] = [0, 1].map(|byte| [room_id.as_bytes(), &[byte]].concat());
     let mut marks = BTreeSet::new();
     records.each_in(table, &first..&end, |key, _| {

@@ -10,9 +10,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::RwLock;
 use roomstate_event::RoomId;
 
+use crate::tables::PARTIAL_ROOMS;
 use crate::{Database, Records};
 
-const TABLE: &str = "partial rooms";
 const POSTED: &[u8] = b"posted";
 
 /// The rooms whose history has yet to come. Cheap to clone. The methods that change them block.
@@ -29,7 +29,7 @@ impl PartialRooms {
     pub fn load(records: Records) -> io::Result<Self> {
         let mut rooms = HashMap::new();
         records.transact(|records| {
-            records.each(TABLE, |room_id, value| {
+            records.each(PARTIAL_ROOMS, |room_id, value| {
                 rooms.insert(RoomId::from(&*String::from_utf8_lossy(room_id)), value == POSTED);
             })
         })?;
@@ -84,16 +84,16 @@ impl PartialRooms {
     /// Has the list and a room's own file agree, if either says that the room is not whole. The
     /// caller commits the file.
     pub fn reconcile(&self, room_id: &RoomId, file: &mut Database) -> io::Result<()> {
-        match file.get(TABLE, room_id.as_bytes())? {
+        match file.get(PARTIAL_ROOMS, room_id.as_bytes())? {
             Some(_) => self.add(room_id),
-            None if self.contains(room_id) => file.put(TABLE, room_id.as_bytes(), b""),
+            None if self.contains(room_id) => file.put(PARTIAL_ROOMS, room_id.as_bytes(), b""),
             None => Ok(()),
         }
     }
 
     /// Takes the mark out of a room's own file. That is to be committed before [`remove`](Self::remove).
     pub fn unmark(room_id: &RoomId, file: &mut Database) -> io::Result<()> {
-        file.delete(TABLE, room_id.as_bytes())
+        file.delete(PARTIAL_ROOMS, room_id.as_bytes())
     }
 
     fn change(
@@ -108,11 +108,15 @@ impl PartialRooms {
         // Changes take turns in the transaction, and each shows only once it is durable.
         self.records.transact(|records| match change(entry()) {
             Some(is_posted) => {
-                records.put(TABLE, room_id.as_bytes(), if is_posted { POSTED } else { b"" })?;
+                records.put(
+                    PARTIAL_ROOMS,
+                    room_id.as_bytes(),
+                    if is_posted { POSTED } else { b"" },
+                )?;
                 records.commit().map(|()| _ = self.rooms.write().insert(room_id.clone(), is_posted))
             }
             None => {
-                records.delete(TABLE, room_id.as_bytes())?;
+                records.delete(PARTIAL_ROOMS, room_id.as_bytes())?;
                 records.commit().map(|()| _ = self.rooms.write().remove(room_id))
             }
         })

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
-use crate::Database;
 use crate::lock::Lock;
+use crate::{Database, Table};
 
-type TableAndKey = (&'static str, Vec<u8>);
+type TableAndKey = (Table, Vec<u8>);
 
 /// The rows that have been put soon, and are not durable yet. They are numbered from 1.
 #[derive(Default)]
@@ -64,8 +64,8 @@ impl Records {
         };
         rows.iter()
             .try_for_each(|((table, key), (_, value))| match value {
-                Some(value) => database.put(table, key, value),
-                None => database.delete(table, key),
+                Some(value) => database.put(*table, key, value),
+                None => database.delete(*table, key),
             })
             .inspect_err(|error| (self.0.on_failure)(error))?;
         Ok((database, newest))
@@ -87,24 +87,24 @@ impl Records {
     }
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
-    pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+    pub fn put_soon(&self, table: Table, key: &[u8], value: &[u8]) {
         self.change_soon(table, key, Some(value));
     }
 
     /// The same, or without a value a deletion.
-    pub fn change_soon(&self, table: &'static str, key: &[u8], value: Option<&[u8]>) {
+    pub fn change_soon(&self, table: Table, key: &[u8], value: Option<&[u8]>) {
         let pending = &mut *self.0.pending.lock();
         pending.newest += 1;
         pending.rows.insert((table, key.into()), (pending.newest, value.map(Into::into)));
     }
 
     /// Whether a row whose key begins like this has been [put soon](Self::put_soon), and is not durable yet.
-    pub fn is_unsaved(&self, table: &'static str, prefix: &[u8]) -> bool {
+    pub fn is_unsaved(&self, table: Table, prefix: &[u8]) -> bool {
         self.0.pending.lock().newest_under(table, prefix).is_some()
     }
 
     /// Says that something which is about to be committed elsewhere depends on such rows.
-    pub fn require(&self, table: &'static str, prefix: &[u8]) {
+    pub fn require(&self, table: Table, prefix: &[u8]) {
         let mut pending = self.0.pending.lock();
         pending.required = pending.required.max(pending.newest_under(table, prefix).unwrap_or(0));
     }
@@ -119,7 +119,7 @@ impl Records {
 }
 
 impl Pending {
-    fn newest_under(&self, table: &'static str, prefix: &[u8]) -> Option<u64> {
+    fn newest_under(&self, table: Table, prefix: &[u8]) -> Option<u64> {
         let rows = self.rows.range((table, prefix.to_vec())..);
         let rows = rows.take_while(|((it, key), _)| *it == table && key.starts_with(prefix));
         rows.map(|(_, (number, _))| *number).max()

@@ -8,18 +8,16 @@ use std::io;
 use roomstate_event::{RoomId, ServerName};
 
 use crate::Database;
-use crate::copied::{self, DELETED_ROOMS, ENDED_MARKS, Row};
+use crate::copied::{self, Row};
 use crate::marks::{self, Marks};
-
-/// A replica, a room and the version of its deletion there, as a key without a value. Only that replica's copy is ever read.
-const TABLE: &str = "rejoins";
+use crate::tables::{DELETED_ROOMS, ENDED_MARKS, REJOINS, Table};
 
 /// Records that a room has been joined, and says whether any of the `replicas` is known to have deleted it.
 pub fn note(records: &mut Database, room_id: &RoomId, replicas: &[ServerName]) -> io::Result<bool> {
     let mut has_any = false;
     for replica in replicas {
         if let Some(version) = last_deletion(records, Some(replica), room_id)? {
-            copied::put(records, TABLE, &key_of(replica, room_id, version), b"")?;
+            copied::put(records, REJOINS, &key_of(replica, room_id, version), b"")?;
             has_any = true;
         }
     }
@@ -28,7 +26,7 @@ pub fn note(records: &mut Database, room_id: &RoomId, replicas: &[ServerName]) -
 
 /// Whether a replica's row tells of such a join.
 pub fn is_one(row: &Row) -> bool {
-    row.table == TABLE
+    row.is_in(REJOINS)
 }
 
 /// Gives a new mark to each deleted room that one of the `replicas` has joined in the knowledge of that, and returns those.
@@ -42,7 +40,7 @@ pub(crate) fn follow(
         let Some(version) = last_deletion(records, None, &room_id)? else { continue };
         let key = key_of(own_name, &room_id, version);
         for replica in replicas {
-            if version_of(records, Some(replica), TABLE, &key)?.is_some() {
+            if version_of(records, Some(replica), REJOINS, &key)?.is_some() {
                 marks::give_new(records, &room_id)?;
                 rejoined.push(room_id);
                 break;
@@ -74,7 +72,7 @@ fn last_deletion(
 fn version_of(
     records: &mut Database,
     owner: Option<&str>,
-    table: &str,
+    table: Table,
     key: &[u8],
 ) -> io::Result<Option<u64>> {
     copied::held_version(records, &Row { owner: owner.map(Into::into), ..Row::own(table, key) })

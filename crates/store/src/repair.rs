@@ -8,9 +8,9 @@ use roomstate_room::{Log, Room, RoomError, Salvage, is_derived};
 
 use crate::checksum::damage;
 use crate::commit_count::CommitCount;
-use crate::database::COUNTS_TABLE;
 use crate::files::{journal_of, remove_database, remove_if_there, sync_folder_of};
 use crate::journal::Journal;
+use crate::tables::{STORED_IDS, TALLY, TRANSACTION_EVENTS};
 use crate::{Cause, Database, Folder, Remains, copied, event_ids, transactions};
 
 /// The extensions of a database's replacement while it is being written, and once it is complete.
@@ -77,8 +77,8 @@ pub(crate) fn repair(
     remove_database(&rescued_file)?;
     let (mut rescued, remains) = (Database::open(&rescued_file)?, Remains::read(file)?);
     remains.each_row(|table, key, value| match table {
-        COUNTS_TABLE | event_ids::TABLE => Ok(()),
-        transactions::TABLE if key == transactions::SEARCHED => Ok(()),
+        _ if table == TALLY.name() || table == STORED_IDS.name() => Ok(()),
+        _ if table == TRANSACTION_EVENTS.name() && key == transactions::SEARCHED => Ok(()),
         _ => copied::salvage(&mut rescued, table, key, value),
     })?;
     complete(&remains, rescued)?;

@@ -96,6 +96,9 @@ impl Syncing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Table;
+
+    const TABLE: Table = Table::undeclared("table");
     use crate::Database;
 
     #[test]
@@ -106,7 +109,7 @@ mod tests {
         database.count_commits_in(CommitCount::open(&path).unwrap()).unwrap();
         database.defer_syncs().unwrap();
         let [first, second, _third] = [b"1", b"2", b"3"].map(|key| {
-            database.put("table", key, b"").unwrap();
+            database.put(TABLE, key, b"").unwrap();
             database.write_commit().unwrap()
         });
         let counted = || CommitCount::recorded_of(&path).unwrap();

@@ -3,9 +3,6 @@
 /// The member of a PDU's `hashes` that holds a transaction's hash. Other servers pass it on, and ignore it.
 /// Earlier versions wrote a top-level field of that name, which a redaction strips.
 pub const FIELD: &str = "roomstate_txn";
-/// The ID of each transaction's event, by the transaction's hash. Under an event's ID, which is
-/// longer, it has the text of the top-level [`FIELD`] that a redaction has stripped from that event.
-pub const TABLE: &str = "transactions";
 /// Under this key, that table also has the last event that has been searched for a transaction. A
 /// repair leaves it out, since rows from before may be lost.
 pub const SEARCHED: &[u8] = b"searched";

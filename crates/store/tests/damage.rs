@@ -7,8 +7,12 @@ use std::path::{Path, PathBuf};
 
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
 use roomstate_room::{Log, Room};
-use roomstate_store::copied::{self, ASSUMPTIONS};
+use roomstate_store::Table;
+use roomstate_store::copied;
+use roomstate_store::tables::{self, ASSUMPTIONS};
 use roomstate_store::{Cause, Database, Store, StoreError, is_damage, list_event_ids};
+
+const TABLE: Table = Table::undeclared("table");
 
 const NAME: &str = "example.org";
 const COMMITS: usize = 12;
@@ -46,7 +50,7 @@ fn chain(length: u64) -> Vec<Pdu> {
 
 /// Commits an event and a row to the room, and a row to the server's records.
 fn commit(store: &Store, room: &mut Room<Database>, event: &Pdu) {
-    let put = |it: &mut Database| it.put("table", event.id().as_bytes(), &[7; 900]);
+    let put = |it: &mut Database| it.put(TABLE, event.id().as_bytes(), &[7; 900]);
     room.insert(event).unwrap();
     put(room.log_mut()).and_then(|()| room.log_mut().commit()).unwrap();
     store.records.transact(put).unwrap();
@@ -88,7 +92,7 @@ fn unpack(image: &Image) -> tempfile::TempDir {
 fn inspect(folder: &Path, events: &[Pdu]) -> (bool, Vec<Cause>) {
     let store = open(folder);
     let has_rows = |it: &mut Database| {
-        let row = |event: &Pdu| it.get("table", event.id().as_bytes());
+        let row = |event: &Pdu| it.get(TABLE, event.id().as_bytes());
         Ok(events.iter().map(row).all(|row| row.is_ok_and(|it| it == Some(vec![7; 900]))))
     };
     let creates = store.room_files.find().unwrap();
@@ -154,7 +158,7 @@ fn a_file_that_is_cut_inside_a_large_row_is_a_known_loss() {
     store.room_files.add(&events[0]).unwrap();
     let mut room = store.room_files.load(&events[0]).unwrap();
     commit(&store, &mut room, &events[0]);
-    let put = |it: &mut Database| it.put("table", b"large", &[7; 100_000]);
+    let put = |it: &mut Database| it.put(TABLE, b"large", &[7; 100_000]);
     put(room.log_mut()).and_then(|()| room.log_mut().commit()).unwrap();
     store.records.transact(put).unwrap();
     drop((room, store));
@@ -195,7 +199,7 @@ fn check_large_file(file: &Path) -> std::io::Result<()> {
         assert!(record == large_value(at), "record {at}");
     }
     for row in 0..LARGE.1 {
-        assert!(database.get("table", &row.to_le_bytes())? == Some(large_value(row)), "row {row}");
+        assert!(database.get(TABLE, &row.to_le_bytes())? == Some(large_value(row)), "row {row}");
     }
     Ok(())
 }
@@ -287,7 +291,7 @@ fn damage_to_a_file_of_more_than_64_mib_is_harmless_or_known() {
     let path = folder.path().join("large.db");
     let mut database = Database::open_unsynced(&path).unwrap();
     (0..LARGE.0).for_each(|at| assert_eq!(database.append(&large_value(at)).unwrap(), at));
-    (0..LARGE.1).for_each(|it| database.put("table", &it.to_le_bytes(), &large_value(it)).unwrap());
+    (0..LARGE.1).for_each(|it| database.put(TABLE, &it.to_le_bytes(), &large_value(it)).unwrap());
     database.close().unwrap();
     assert!(Database::open_checked(&path).unwrap().has_unchecked_records());
     check_large_file(&path).unwrap();
@@ -388,9 +392,9 @@ fn a_folder_of_store_format_1_is_upgraded_in_place_without_a_loss() {
         let mut database = Database::open(&file).unwrap();
         if name == Path::new("server.db") {
             let stamp = format!("store format 1 and rule set {}", roomstate_room::RULE_SET);
-            database.put("format", b"", stamp.as_bytes()).unwrap();
+            database.put(tables::FOLDER_FORMAT, b"", stamp.as_bytes()).unwrap();
         }
-        let first_row = database.get("tally", b"").unwrap().unwrap();
+        let first_row = database.get(tables::TALLY, b"").unwrap().unwrap();
         assert_eq!(first_row.len(), 16, "version 0.1.0 would take this folder for a damaged one");
         database.close().unwrap();
         let sql = "DELETE FROM blobs WHERE shelf = 'tally' AND length(name) > 0";
@@ -417,7 +421,7 @@ fn large_image(events: &[Pdu], crashes: bool) -> Image {
         list_event_ids(&mut room).and_then(|()| room.log_mut().commit()).unwrap();
         let put = |records: &mut Database| {
             let mut rows = events.iter().map(|it| (it.id(), it.to_json()));
-            rows.try_for_each(|(id, json)| records.put("table", id.as_bytes(), json.as_bytes()))
+            rows.try_for_each(|(id, json)| records.put(TABLE, id.as_bytes(), json.as_bytes()))
         };
         store.records.transact(put).unwrap();
     }
@@ -441,7 +445,7 @@ fn zero_every_sector(image: &Image, events: &[Pdu]) {
             let mut room = store.room_files.load(&events[0]).unwrap();
             for event in events {
                 let id = event.id();
-                let row = store.records.transact(|it| it.get("table", id.as_bytes())).unwrap();
+                let row = store.records.transact(|it| it.get(TABLE, id.as_bytes())).unwrap();
                 let is_kept = room.event(&id).unwrap().is_some() && row.is_some();
                 let is_touched = || touched.windows(32).any(|it| it == id.as_bytes());
                 assert!(is_kept || is_touched(), "{name:?} at {start}: depth {}", event.depth());
@@ -462,17 +466,17 @@ fn a_lost_sector_costs_only_what_was_on_its_pages() {
 fn the_commits_after_a_flipped_bit_in_the_server_s_log_count_deletions_included() {
     let folder = tempfile::tempdir().unwrap();
     let store = open(folder.path());
-    let put = |key: &[u8], value: &[u8]| store.records.transact(|it| it.put("table", key, value));
+    let put = |key: &[u8], value: &[u8]| store.records.transact(|it| it.put(TABLE, key, value));
     put(b"gone", b"").and_then(|()| put(b"first", b"DAMAGED")).unwrap();
     put(b"large", &[7; 100_000]).unwrap();
-    store.records.transact(|it| it.delete("table", b"gone")).unwrap();
+    store.records.transact(|it| it.delete(TABLE, b"gone")).unwrap();
     let mut image = image_of(folder.path());
     let log = image.get_mut(Path::new("server.db-wal")).unwrap();
     let at = log.windows(7).position(|it| it == b"DAMAGED").unwrap();
     log[at] ^= 1;
     let folder = unpack(&image);
     let store = open(folder.path());
-    let get = |key: &str| store.records.transact(|it| it.get("table", key.as_bytes())).unwrap();
+    let get = |key: &str| store.records.transact(|it| it.get(TABLE, key.as_bytes())).unwrap();
     let expected = [None, Some(b"DAMAGED".to_vec()), Some(vec![7; 100_000])];
     assert!(["gone", "first", "large"].map(get) == expected);
     assert_eq!(store.losses.all()[0].cause, Cause::CommitsMissing);
@@ -503,7 +507,7 @@ fn a_damaged_log_is_salvaged_although_its_count_is_lost_too() {
 fn count_kept(folder: &Path, events: &[Pdu]) -> (usize, usize) {
     let store = open(folder);
     let room = store.room_files.load(&events[0]).unwrap();
-    let row = |event: &Pdu| store.records.transact(|it| it.get("table", event.id().as_bytes()));
+    let row = |event: &Pdu| store.records.transact(|it| it.get(TABLE, event.id().as_bytes()));
     (room.len(), events.iter().filter_map(|it| row(it).unwrap()).count())
 }
 
@@ -513,7 +517,9 @@ fn a_repair_does_not_delete_a_room_again_that_was_brought_back() {
     let store = open(folder.path());
     // These put the deletions on another page than the list of rooms and the record counts.
     for table in ["d", "s"] {
-        let fill = |it: &mut Database| (0..40).try_for_each(|key| it.put(table, &[key], &[7; 900]));
+        let fill = |it: &mut Database| {
+            (0..40).try_for_each(|key| it.put(Table::undeclared(table), &[key], &[7; 900]))
+        };
         store.records.transact(fill).unwrap();
     }
     store.room_files.delete(&events[0].room_id().into()).unwrap();
@@ -569,7 +575,9 @@ fn after_a_damaged_change(
     let (folder, log) = (tempfile::tempdir().unwrap(), Path::new("server.db-wal"));
     let store = open(folder.path());
     for table in ["b", "s"] {
-        let fill = |it: &mut Database| (0..40).try_for_each(|key| it.put(table, &[key], &[7; 900]));
+        let fill = |it: &mut Database| {
+            (0..40).try_for_each(|key| it.put(Table::undeclared(table), &[key], &[7; 900]))
+        };
         store.records.transact(fill).unwrap();
     }
     store.records.transact(changes[0]).unwrap();

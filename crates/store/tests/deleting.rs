@@ -6,6 +6,7 @@ use std::path::Path;
 
 use roomstate_event::{Pdu, RoomId, RoomVersion, SigningKey, Template};
 use roomstate_store::copied::{self, Row};
+use roomstate_store::tables;
 use roomstate_store::{HandBack, Store};
 use tempfile::TempDir;
 
@@ -36,7 +37,7 @@ impl Site {
 
     fn join(&self) {
         self.store.room_files.undelete(&room()).unwrap();
-        let join = |it: &mut _| copied::put(it, copied::JOINS, ROOM.as_bytes(), b"join");
+        let join = |it: &mut _| copied::put(it, tables::JOINS, ROOM.as_bytes(), b"join");
         self.store.records.transact(join).unwrap();
     }
 
@@ -44,14 +45,14 @@ impl Site {
         if self.has_join() {
             self.store
                 .records
-                .transact(|it| copied::delete(it, copied::JOINS, ROOM.as_bytes()))
+                .transact(|it| copied::delete(it, tables::JOINS, ROOM.as_bytes()))
                 .unwrap();
         }
         self.store.room_files.delete(&room()).unwrap();
     }
 
     fn has_join(&self) -> bool {
-        self.store.records.transact(|it| it.get(copied::JOINS, ROOM.as_bytes())).unwrap().is_some()
+        self.store.records.transact(|it| it.get(tables::JOINS, ROOM.as_bytes())).unwrap().is_some()
     }
 
     fn holds_room(&self) -> bool {
@@ -73,7 +74,7 @@ impl Site {
     fn set_clock_ahead(&self) {
         let row = Row {
             owner: None,
-            table: copied::PLANS.into(),
+            table: tables::PLANS.to_string(),
             key: Vec::new(),
             version: 0,
             is_deleted: true,
@@ -222,7 +223,7 @@ fn a_deletion_that_spares_a_room_spares_its_join() {
     let mut site = deleted_and_restored_alone();
     for _ in 0..2 {
         site.hear_replica();
-        let join = site.store.records.transact(|it| it.get(copied::JOINS, ROOM.as_bytes()));
+        let join = site.store.records.transact(|it| it.get(tables::JOINS, ROOM.as_bytes()));
         assert_eq!(join.unwrap().unwrap(), b"join");
     }
 }
@@ -263,7 +264,7 @@ fn an_earlier_version_s_deletion_counts_only_for_a_room_without_a_mark() {
     let mut site = Site::with_a_room();
     let (backup, other) = (site.backup(), RoomId::from("!other:a.example"));
     for room_id in [&room(), &other] {
-        let delete = |it: &mut _| copied::put(it, copied::DELETED_ROOMS, room_id.as_bytes(), b"");
+        let delete = |it: &mut _| copied::put(it, tables::DELETED_ROOMS, room_id.as_bytes(), b"");
         site.store.records.transact(delete).unwrap();
     }
     site.tell_replica();
@@ -279,14 +280,14 @@ fn an_upgrade_s_mark_gives_way_only_to_a_deletion_that_its_folder_had_not_seen()
         let mut site = Site { store: open(folder.path()), folder, at_replica: BTreeMap::new() };
         site.store.room_files.add(&create_event()).unwrap();
         let records = site.store.records.clone();
-        records.transact(|it| it.delete("last marking", b"")).unwrap();
+        records.transact(|it| it.delete(tables::LAST_MARKING, b"")).unwrap();
         let before = site.backup();
         records
-            .transact(|it| copied::put(it, copied::DELETED_ROOMS, ROOM.as_bytes(), b""))
+            .transact(|it| copied::put(it, tables::DELETED_ROOMS, ROOM.as_bytes(), b""))
             .unwrap();
         site.tell_replica();
         // The undoing of the deletion has been forgotten.
-        records.transact(|it| it.delete(copied::DELETED_ROOMS, ROOM.as_bytes())).unwrap();
+        records.transact(|it| it.delete(tables::DELETED_ROOMS, ROOM.as_bytes())).unwrap();
         let upgraded = if has_seen_it { site.backup() } else { before };
         site.store = open(upgraded.path());
         site.hear_replica();
@@ -300,12 +301,12 @@ fn a_folder_that_was_rolled_back_has_the_last_word_and_one_that_is_restored_has_
     {
         let folder = tempfile::tempdir().unwrap();
         let mut site = Site { store: open(folder.path()), folder, at_replica: BTreeMap::new() };
-        let delete = |it: &mut _| copied::put(it, copied::DELETED_ROOMS, ROOM.as_bytes(), b"");
+        let delete = |it: &mut _| copied::put(it, tables::DELETED_ROOMS, ROOM.as_bytes(), b"");
         match is_wanted {
             true => site.store.room_files.add(&create_event()).unwrap(),
             false => site.store.records.transact(delete).unwrap(),
         }
-        site.store.records.transact(|it| it.delete("last marking", b"")).unwrap();
+        site.store.records.transact(|it| it.delete(tables::LAST_MARKING, b"")).unwrap();
         let of_earlier_version = site.backup();
         match is_wanted {
             true => site.store.room_files.delete(&room()).unwrap(),
@@ -327,16 +328,16 @@ fn a_folder_that_was_rolled_back_has_the_last_word_and_one_that_is_restored_has_
 #[test]
 fn a_row_whose_deletion_is_forgotten_does_not_come_back() {
     let mut site = Site::with_a_room();
-    site.store.records.transact(|it| copied::put(it, copied::ALIASES, b"0", b"room")).unwrap();
+    site.store.records.transact(|it| copied::put(it, tables::ALIASES, b"0", b"room")).unwrap();
     site.tell_replica();
     let delete_many = |it: &mut _| {
         (0..5000)
-            .try_for_each(|key| copied::delete(it, copied::ALIASES, key.to_string().as_bytes()))
+            .try_for_each(|key| copied::delete(it, tables::ALIASES, key.to_string().as_bytes()))
     };
     site.store.records.transact(delete_many).unwrap();
     site.hear_replica();
-    assert_eq!(site.store.records.transact(|it| it.get(copied::ALIASES, b"0")).unwrap(), None);
-    assert!(site.at_replica.values().all(|it| it.table != copied::ALIASES || it.is_deleted));
+    assert_eq!(site.store.records.transact(|it| it.get(tables::ALIASES, b"0")).unwrap(), None);
+    assert!(site.at_replica.values().all(|it| !it.is_in(tables::ALIASES) || it.is_deleted));
 }
 
 /// The replica has the deletion of the room and of its join, and the server has gone on without it.

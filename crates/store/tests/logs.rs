@@ -6,7 +6,11 @@ use std::path::Path;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use roomstate_room::{Log, MemoryLog};
+use roomstate_store::Table;
 use roomstate_store::{Database, FileLog, is_damage};
+
+const TABLE: Table = Table::undeclared("table");
+const OTHER: Table = Table::undeclared("other");
 
 fn record(number: usize) -> Vec<u8> {
     let length = if number % 97 == 1 { 70_000 } else { number * 37 % 600 };
@@ -47,17 +51,17 @@ fn all_logs_agree_and_a_committed_database_reopens() {
 
     let mut database = Database::open(&path).unwrap();
     assert!(exercise(&mut database) == expected);
-    database.put("table", b"kept", b"1").unwrap();
+    database.put(TABLE, b"kept", b"1").unwrap();
     database.commit().unwrap();
     database.append(b"never committed").unwrap();
-    database.put("table", b"lost", b"2").unwrap();
+    database.put(TABLE, b"lost", b"2").unwrap();
     drop(database);
 
     let mut database = Database::open(&path).unwrap();
     assert!(contents(&mut database).unwrap() == expected);
-    assert_eq!(database.get("table", b"kept").unwrap().unwrap(), b"1");
-    assert_eq!(database.get("table", b"lost").unwrap(), None);
-    assert_eq!(database.get("other", b"kept").unwrap(), None);
+    assert_eq!(database.get(TABLE, b"kept").unwrap().unwrap(), b"1");
+    assert_eq!(database.get(TABLE, b"lost").unwrap(), None);
+    assert_eq!(database.get(OTHER, b"kept").unwrap(), None);
 }
 
 #[test]

@@ -4,12 +4,15 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
+use roomstate_store::Table;
 use roomstate_store::{Cause, Database, Store, StoreError};
+
+const TABLE: Table = Table::undeclared("table");
 
 const NAME: &str = "example.org";
 
 fn commit(store: &Store, times: u8) {
-    (0..times).for_each(|it| store.records.transact(|db| db.put("table", b"", &[it])).unwrap());
+    (0..times).for_each(|it| store.records.transact(|db| db.put(TABLE, b"", &[it])).unwrap());
 }
 
 fn is_in_use(data: &Path) -> bool {
@@ -103,7 +106,7 @@ fn an_older_file_of_a_room_does_not_make_a_copy_current() {
     let [first, second, _] = [(); 3].map(|()| {
         let mut room = store.room_files.load(&create).unwrap();
         for _ in 0..5 {
-            room.log_mut().put("table", b"", b"").and_then(|()| room.log_mut().commit()).unwrap();
+            room.log_mut().put(TABLE, b"", b"").and_then(|()| room.log_mut().commit()).unwrap();
         }
         drop(room);
         files.each_ref().map(|it| fs::read(it).unwrap())
@@ -216,7 +219,7 @@ fn of_two_separate_notes_the_later_counts_under_both_names() {
 /// Commits to a room's file alone, and returns the folder's store.
 fn commit_to_a_room(store: Store) -> Store {
     let mut room = store.room_files.load(&create_event()).unwrap();
-    room.log_mut().put("table", b"", b"").and_then(|()| room.log_mut().commit()).unwrap();
+    room.log_mut().put(TABLE, b"", b"").and_then(|()| room.log_mut().commit()).unwrap();
     store
 }
 

@@ -8,7 +8,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_store::Database;
-use roomstate_store::copied::ASSUMPTIONS;
+use roomstate_store::tables::{self, ASSUMPTIONS};
 use serde_json::{Value, json};
 
 use crate::abusing::{export, send};
@@ -292,7 +292,8 @@ fn an_assumption_of_an_earlier_version_is_in_force_and_stays_the_operator_s() {
     let state = whole.state_ids(whole.state_before(&at).unwrap());
     let row = json!({"origin": {"from": "b.example", "made_at_ms": 5}, "event_id": at, "state": state, "copy": null});
     let mut file = Database::open(&node.room_file()).unwrap();
-    file.put("assumptions", format!("state {at}").as_bytes(), row.to_string().as_bytes()).unwrap();
+    file.put(tables::ASSUMPTIONS, format!("state {at}").as_bytes(), row.to_string().as_bytes())
+        .unwrap();
     file.close().unwrap();
     node.start();
     eventually(|| node.state_at(&story.rejoin).json["status"] == "assumed");

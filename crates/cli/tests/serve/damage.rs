@@ -9,6 +9,7 @@ use roomstate_event::{Pdu, RoomVersion};
 use roomstate_lab::loopback::copy_folder;
 use roomstate_room::{Log, RULE_SET, is_derived};
 use roomstate_store::Database;
+use roomstate_store::tables;
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
@@ -169,7 +170,7 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
     node.kill();
     let stamp = |format| format!("store format {format} and rule set {RULE_SET}").into_bytes();
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    records.put("format", b"", &stamp(2)).and_then(|()| records.close()).unwrap();
+    records.put(tables::FOLDER_FORMAT, b"", &stamp(2)).and_then(|()| records.close()).unwrap();
     let (mut database, mut derived) = (Database::open(&node.room_file()).unwrap(), Vec::new());
     let mut collect = |at, record: &[u8]| {
         derived.extend(is_derived(record).then_some(at));
@@ -189,7 +190,7 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
         node.kill();
     }
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    assert_eq!(records.get("format", b"").unwrap(), Some(stamp(6)));
+    assert_eq!(records.get(tables::FOLDER_FORMAT, b"").unwrap(), Some(stamp(7)));
 }
 
 /// Starts on a folder with an earlier stamp, which `is_restored` from a backup or else was left by a crash.
@@ -206,7 +207,7 @@ fn assert_is_kept_and_stamped_anew(store_format: u8, is_restored: bool) {
     }
     let old = format!("store format {store_format} and rule set {RULE_SET}").into_bytes();
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    records.put("format", b"", &old).and_then(|()| records.close()).unwrap();
+    records.put(tables::FOLDER_FORMAT, b"", &old).and_then(|()| records.close()).unwrap();
     node.start();
     let causes = Vec::from_iter(losses(&node).iter().map(|it| it["cause"].clone()));
     assert_eq!(causes, Vec::from_iter(is_restored.then_some("restored")));
@@ -217,7 +218,7 @@ fn assert_is_kept_and_stamped_anew(store_format: u8, is_restored: bool) {
     node.assert_resolves(&room.pdus);
     node.kill();
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    assert_ne!(records.get("format", b"").unwrap(), Some(old));
+    assert_ne!(records.get(tables::FOLDER_FORMAT, b"").unwrap(), Some(old));
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::Command;
 
-use roomstate_event::RoomVersion;
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_store::Database;
+use roomstate_store::tables::{self, Holds, Scope, Table};
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
@@ -13,6 +15,7 @@ use crate::catching_up::{
 };
 use crate::damage::paths_in;
 use crate::harness::{BINARY, Node, Reply, eventually, room_path};
+use crate::members::Harbor;
 use crate::replicating::{create, join, restart};
 
 const WORDS: &str = "words that were said in the deleted room";
@@ -101,6 +104,50 @@ fn deleting_a_joined_room_forgets_the_join_and_only_a_new_join_brings_it_back() 
     eventually(|| node.get(&path).status == 200);
 }
 
+/// The tables of a stopped server that have one of these byte strings in a key or a value.
+fn tables_with(node: &Node, traces: &[&[u8]]) -> Vec<Table> {
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    let has_one =
+        |bytes: &[u8]| traces.iter().any(|trace| bytes.windows(trace.len()).any(|it| it == *trace));
+    Vec::from_iter(tables::all().filter(|table| {
+        let mut is_found = false;
+        records.each(*table, |key, value| is_found |= has_one(key) || has_one(value)).unwrap();
+        is_found
+    }))
+}
+
+#[test]
+fn every_table_keeps_of_a_room_only_what_it_declares() {
+    let harbor = Harbor::new(3, "12");
+    let resident = harbor.newcomer().started();
+    harbor.join(&resident, "resident");
+    let create: EventId = harbor.room.replace('!', "$").parse().unwrap();
+    let tag = tables::room_tag(&harbor.room);
+    let traces = [harbor.room.as_bytes(), &tag, &create.as_bytes()[..tables::TAG_BYTES]];
+    for mut node in [harbor.member(), resident] {
+        let (_, redacted) = (harbor.say(&node, "new", WORDS), harbor.say(&node, "new", "oops"));
+        let content = json!({"redacts": redacted});
+        let redaction =
+            json!({"sender": node.user("new"), "type": "m.room.redaction", "content": content});
+        assert_eq!(node.in_room(&harbor.room, "send", redaction).status, 200);
+        harbor.until_all_agree(&[&node]);
+        node.kill();
+        let with_words = tables_with(&node, &[WORDS.as_bytes()]);
+        assert!(with_words.iter().all(|it| it.holds() == Holds::Content), "{with_words:?}");
+        let has_passing_rows =
+            |it: &Table| matches!(it.scope(), Scope::Holding(_) | Scope::Room(_));
+        assert!(tables_with(&node, &traces).iter().any(has_passing_rows));
+
+        node.start();
+        node.wait_until_ready();
+        assert_eq!(delete_room(&node, &[&harbor.room, "--force"]), Some(0));
+        node.kill();
+        let mut left = tables_with(&node, &traces);
+        left.retain(|it| it.scope() != Scope::Lasting);
+        assert_eq!(left, []);
+    }
+}
+
 #[test]
 fn a_deleted_room_s_events_are_refused_and_its_parked_events_and_losses_go_with_it() {
     let [room, parked] = [6, 7].map(|seed| hostile::room(seed, RoomVersion::V12));
@@ -125,8 +172,8 @@ fn a_deleted_room_s_events_are_refused_and_its_parked_events_and_losses_go_with_
 
 /// Makes a data folder look like one from before rows had versions.
 fn strip_versions(data: &std::path::Path) {
-    let mut records = roomstate_store::Database::open(&data.join("server.db")).unwrap();
-    for table in ["row versions", "row counters", "rows of replicas"] {
+    let mut records = Database::open(&data.join("server.db")).unwrap();
+    for table in [tables::ROW_VERSIONS, tables::ROW_COUNTERS, tables::ROWS_OF_REPLICAS] {
         let mut keys = Vec::new();
         records.each(table, |key, _| keys.push(key.to_vec())).unwrap();
         keys.iter().for_each(|key| records.delete(table, key).unwrap());

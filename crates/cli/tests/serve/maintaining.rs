@@ -9,12 +9,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use roomstate_event::RoomVersion;
+use roomstate_store::Table;
+use roomstate_store::tables;
 use roomstate_store::{Database, Store};
 use roomstate_testkit::hostile;
 use serde_json::json;
 
 use crate::harness::{BINARY, Node, eventually, room_path};
 use crate::replicating::{create, join, restart};
+
+const FILLER: Table = Table::undeclared("filler");
 
 pub fn set_topic(node: &Node, room_id: &str, topic: impl ToString) -> String {
     let content = json!({"topic": topic.to_string()});
@@ -105,7 +109,7 @@ fn a_folder_of_another_version_is_left_alone_and_its_exports_move_over() {
     fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
     node.kill();
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    records.put("format", b"", b"store format 9 and rule set 9").unwrap();
+    records.put(tables::FOLDER_FORMAT, b"", b"store format 9 and rule set 9").unwrap();
     records.close().unwrap();
 
     let stored = fs::read(node.room_file()).unwrap();
@@ -181,7 +185,7 @@ fn a_backup_has_the_file_of_an_unreadable_room_as_it_is() {
     node.kill();
     let store = Store::open(&node.path("data"), None, |_| ()).unwrap();
     let files = rooms.each_ref().map(|it| store.folder.room_file(&it.as_str().into()));
-    store.records.transact(|it| it.put("create", rooms[2].as_bytes(), b"{}")).unwrap();
+    store.records.transact(|it| it.put(tables::CREATE_EVENTS, rooms[2].as_bytes(), b"{}")).unwrap();
     drop(store);
     for extension in ["db", "db-wal", "count"] {
         fs::copy(files[0].with_extension(extension), files[1].with_extension(extension)).unwrap();
@@ -201,7 +205,7 @@ fn amid_a_backup() -> (Node, String, Vec<u8>, impl Read) {
     node.kill();
     // This is more than the buffers between the server and its client hold.
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    (0..64).for_each(|key| records.put("filler", &[key], &vec![7; 1 << 20]).unwrap());
+    (0..64).for_each(|key| records.put(FILLER, &[key], &vec![7; 1 << 20]).unwrap());
     records.close().unwrap();
     node.start();
     node.wait_until_ready();

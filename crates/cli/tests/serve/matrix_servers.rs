@@ -12,6 +12,7 @@ use axum::{Json, Router};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
 use roomstate_federation::escape;
 use roomstate_store::Database;
+use roomstate_store::tables;
 use serde_json::{Value, json};
 
 use crate::catching_up::{accept_loss, wipe};
@@ -268,7 +269,7 @@ fn what_is_pushed_while_a_room_cannot_be_read_is_fetched_once_it_can() {
     }
     node.kill();
     let room_id = unreadable.room.room_id().as_bytes();
-    let create = replace_row(&node, "create", room_id, Some(b"of a later release"));
+    let create = replace_row(&node, tables::CREATE_EVENTS, room_id, Some(b"of a later release"));
     node.start();
     home.hold(&newest);
     newest.iter().for_each(|event| home.push(&node, std::slice::from_ref(event)));
@@ -276,7 +277,7 @@ fn what_is_pushed_while_a_room_cannot_be_read_is_fetched_once_it_can() {
     assert_eq!(node.state_at(&newest[0]).status, 503);
 
     node.kill();
-    replace_row(&node, "create", room_id, create.as_deref());
+    replace_row(&node, tables::CREATE_EVENTS, room_id, create.as_deref());
     node.start();
     newest.iter().for_each(|event| wait_for(&node, event));
 }
@@ -297,11 +298,11 @@ fn strangers_that_push_for_an_unreadable_room_hold_up_no_other() {
     home.push(&node, &message);
     node.kill();
     let room_id = unreadable.room.room_id().as_bytes();
-    let create = replace_row(&node, "create", room_id, Some(b"of a later release"));
+    let create = replace_row(&node, tables::CREATE_EVENTS, room_id, Some(b"of a later release"));
     let fill = |records: &mut Database| {
         (0..4096).try_for_each(|number| {
             let key = [room_id, &[u8::MAX], format!("{number}.test").as_bytes()].concat();
-            records.put("unreadable room events", &key, format!("{:512}", "[]").as_bytes())
+            records.put(tables::UNREADABLE_ROOM_EVENTS, &key, format!("{:512}", "[]").as_bytes())
         })
     };
     open_folder(&node).records.transact(fill).unwrap();
@@ -313,7 +314,7 @@ fn strangers_that_push_for_an_unreadable_room_hold_up_no_other() {
     });
 
     node.kill();
-    replace_row(&node, "create", room_id, create.as_deref());
+    replace_row(&node, tables::CREATE_EVENTS, room_id, create.as_deref());
     node.start();
     wait_for(&node, &put_off[0]);
 }
@@ -323,7 +324,12 @@ fn open_folder(node: &Node) -> roomstate_store::Store {
 }
 
 /// Replaces or deletes a row of a stopped node's `server.db`, and returns the old value.
-fn replace_row(node: &Node, table: &str, key: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {
+fn replace_row(
+    node: &Node,
+    table: tables::Table,
+    key: &[u8],
+    value: Option<&[u8]>,
+) -> Option<Vec<u8>> {
     let store = open_folder(node);
     let replace = |records: &mut Database| {
         let old = records.get(table, key)?;
@@ -360,13 +366,14 @@ fn upgrade_with_an_imported_room(is_unreadable_at_first: bool) {
     room.insert(&sketch.take_unsent()[0]).unwrap();
     room.log_mut().commit().unwrap();
     drop((room, store));
-    replace_row(&node, "older rooms noted", b"", None);
+    replace_row(&node, tables::OLDER_ROOMS_NOTED, b"", None);
     if is_unreadable_at_first {
-        let create = replace_row(&node, "create", room_id.as_bytes(), Some(b"unreadable"));
+        let create =
+            replace_row(&node, tables::CREATE_EVENTS, room_id.as_bytes(), Some(b"unreadable"));
         node.start();
         say(&node, &node.create_room(json!({"creator": node.user("admin")})));
         node.kill();
-        replace_row(&node, "create", room_id.as_bytes(), create.as_deref());
+        replace_row(&node, tables::CREATE_EVENTS, room_id.as_bytes(), create.as_deref());
     }
     node.start();
     let message = say(&node, &room_id);
@@ -477,7 +484,7 @@ fn a_deletion_counts_an_event_that_was_given_up() {
     node.kill();
     let key = [home.player.server.name.as_bytes(), said.as_bytes()].concat();
     let mut file = Database::open(&node.room_file()).unwrap();
-    file.put("owed", &key, br#"{"number":1,"is_given_up":true}"#).unwrap();
+    file.put(tables::OWED_EVENTS, &key, br#"{"number":1,"is_given_up":true}"#).unwrap();
     file.commit().unwrap();
     drop(file);
     node.start();

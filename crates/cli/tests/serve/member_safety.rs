@@ -12,6 +12,7 @@ use roomstate_lab::loopback::copy_folder;
 use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::PageRequest;
 use roomstate_store::Database;
+use roomstate_store::tables;
 use serde_json::{Value, json};
 
 use crate::federating::metric;
@@ -471,13 +472,13 @@ fn a_resident_keeps_no_event_that_a_damaged_membership_has_left_over() {
     // The other row is of a room that a new join may yet bring back.
     let file = node.path("data/server.db");
     let mut records = Database::open(&file).unwrap();
-    records.put("member left over", tag.as_bytes(), SECRET.as_bytes()).unwrap();
-    records.put("member left over", &[7; 32], b"other").and_then(|()| records.close()).unwrap();
+    records.put(tables::member::OWED, tag.as_bytes(), SECRET.as_bytes()).unwrap();
+    records.put(tables::member::OWED, &[7; 32], b"other").and_then(|()| records.close()).unwrap();
     assert!(disk_has_secret(&node));
     node.start();
     eventually(|| !disk_has_secret(&node));
     node.kill();
-    assert!(Database::open(&file).unwrap().get("member left over", &[7; 32]).unwrap().is_some());
+    assert!(Database::open(&file).unwrap().get(tables::member::OWED, &[7; 32]).unwrap().is_some());
 }
 
 #[test]

@@ -12,6 +12,7 @@ use roomstate_event::{Keys, MAX_EVENT_BYTES, Pdu, RoomVersion, SigningKey, Templ
 use roomstate_federation::{KeyDocument, Signed, escape, now_ms};
 use roomstate_protocol::join::Welcome;
 use roomstate_store::Store;
+use roomstate_store::tables;
 use serde_json::{Value, json};
 
 use crate::abusing::export;
@@ -406,7 +407,7 @@ fn a_room_that_cannot_be_read_keeps_no_replica_from_being_ready() {
 fn a_row_that_cannot_be_read_is_a_known_loss() {
     let mut node = Node::new();
     let store = Store::open(&node.path("data"), Some(&node.name), |it| panic!("{it}")).unwrap();
-    store.records.transact(|it| it.put("invites", b"!room", b"{}")).unwrap();
+    store.records.transact(|it| it.put(tables::INVITES, b"!room", b"{}")).unwrap();
     drop(store);
     node.start();
     node.wait_until_ready();

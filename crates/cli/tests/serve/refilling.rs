@@ -7,6 +7,7 @@ use std::time::Duration;
 use roomstate_event::{EventId, Keys, SigningKey, Template};
 use roomstate_federation::escape;
 use roomstate_lab::loopback::Network;
+use roomstate_store::tables::{self, Table};
 use roomstate_store::{Database, Store, copied};
 use serde_json::{Value, json};
 
@@ -251,14 +252,14 @@ fn an_assumption_stays_withdrawn_although_the_room_s_file_has_it_again() {
     node.kill();
     let open = |node: &Node| Database::open(&node.room_file()).unwrap();
     let name = format!("state {at}").into_bytes();
-    let row = open(&node).get("assumptions", &name).unwrap().unwrap();
+    let row = open(&node).get(tables::ASSUMPTIONS, &name).unwrap().unwrap();
     node.start();
     node.wait_until_ready();
     assert_eq!(node.try_request("DELETE", &path, &[], "").unwrap().status, 200);
     node.kill();
     // A repair does this if the page of the withdrawal is lost.
     let mut file = open(&node);
-    file.put("assumptions", &name, &row).and_then(|()| file.close()).unwrap();
+    file.put(tables::ASSUMPTIONS, &name, &row).and_then(|()| file.close()).unwrap();
     node.start();
     node.wait_until_ready();
     assert_eq!(node.get(&room_path(&room_id, "assumptions")).json["assumptions"], json!([]));
@@ -281,7 +282,7 @@ fn an_assumption_stays_replaced_or_withdrawn_although_the_server_s_file_has_it_a
         change(&node, "PUT", &state);
         node.kill();
         let key = format!("{room_id}\0state {at}").into_bytes();
-        let row = open(&node).unwrap().get("assumptions", &key).unwrap().unwrap();
+        let row = open(&node).unwrap().get(tables::ASSUMPTIONS, &key).unwrap().unwrap();
         node.start();
         node.wait_until_ready();
         change(&node, method, &state[..1]);
@@ -289,7 +290,7 @@ fn an_assumption_stays_replaced_or_withdrawn_although_the_server_s_file_has_it_a
         node.kill();
         // A repair does this if the page of the change is lost.
         let mut file = open(&node).unwrap();
-        file.put("assumptions", &key, &row).and_then(|()| file.close()).unwrap();
+        file.put(tables::ASSUMPTIONS, &key, &row).and_then(|()| file.close()).unwrap();
         node.start();
         node.wait_until_ready();
         assert_eq!(listed(&node), expected);
@@ -414,30 +415,30 @@ fn an_invite_can_be_declined_although_its_server_has_gone() {
 }
 
 /// Each of a stopped server's own copied rows, by its table.
-fn copied_rows(node: &Node) -> BTreeMap<&'static str, BTreeSet<Vec<u8>>> {
+fn copied_rows(node: &Node) -> BTreeMap<Table, BTreeSet<Vec<u8>>> {
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
     let rows_of = |table| {
         let mut rows = BTreeSet::new();
         // A join's record changes with its status.
         let add = |key: &[u8], value: &[u8]| {
-            rows.insert([key, if table == copied::JOINS { b"" } else { value }].concat());
+            rows.insert([key, if table == tables::JOINS { b"" } else { value }].concat());
         };
         records.each(table, add).unwrap();
         (table, rows)
     };
-    copied::TABLES.into_iter().map(rows_of).collect()
+    copied::tables().map(rows_of).collect()
 }
 
 /// Has a server store a row of a table. Returns false if no request makes one.
-fn make_row(node: &Node, table: &str, host: &Node) -> bool {
+fn make_row(node: &Node, table: Table, host: &Node) -> bool {
     let key = SigningKey::from_seed("gone.invalid", "a", rand::random());
     let choice =
         json!({"server": key.server(), "key_id": key.key_id(), "key": key.verifying_key()});
     let decide = |action| node.post(&format!("{API}/keys/{action}"), &choice.to_string()).status;
     match table {
-        copied::APPOINTMENTS => eventually(|| decide("appoint") == 200),
-        copied::APPROVALS => eventually(|| decide("approve") == 200),
-        copied::ASSUMPTIONS => {
+        tables::APPOINTMENTS => eventually(|| decide("appoint") == 200),
+        tables::APPROVALS => eventually(|| decide("approve") == 200),
+        tables::ASSUMPTIONS => {
             let room_id = create(node, "public");
             let state =
                 json!({"state": Vec::from_iter(export(node, &room_id).iter().map(|it| it.id()))});
@@ -447,27 +448,27 @@ fn make_row(node: &Node, table: &str, host: &Node) -> bool {
                 node.try_request("PUT", &path, &[], &state.to_string()).unwrap().status == 200
             });
         }
-        copied::ENDED_MARKS | copied::ROOM_MARKS => {
+        tables::ENDED_MARKS | tables::ROOM_MARKS => {
             let room_id = create(node, "public");
             eventually(|| delete(node, &room_id) == 200);
         }
-        copied::INVITES => {
+        tables::INVITES => {
             let room_id = create(host, "invite");
             eventually(|| invite(host, &room_id, &node.user("bo")) == 200);
         }
-        copied::JOINS | copied::OWN_USERS => join(node, &create(host, "public"), host),
-        copied::OWN_KEYS => {}
-        copied::ACCOUNTS
-        | copied::ALIASES
-        | copied::RETIRED_TOKENS
-        | copied::CONVICTIONS
-        | copied::FRAUD_PROOFS
-        | copied::DELETED_ROOMS
-        | copied::OWED_DECLINES
-        | copied::OWED_INVITES
-        | copied::REMOVAL_NOTICES
-        | copied::RENEWALS
-        | copied::PLANS => return false,
+        tables::JOINS | tables::OWN_USERS => join(node, &create(host, "public"), host),
+        tables::OWN_KEYS => {}
+        tables::ACCOUNTS
+        | tables::ALIASES
+        | tables::RETIRED_TOKENS
+        | tables::CONVICTIONS
+        | tables::FRAUD_PROOFS
+        | tables::DELETED_ROOMS
+        | tables::OWED_DECLINES
+        | tables::OWED_INVITES
+        | tables::REMOVAL_NOTICES
+        | tables::RENEWALS
+        | tables::PLANS => return false,
         unknown => panic!("say here how a row of the copied table {unknown:?} is made"),
     }
     true
@@ -479,8 +480,7 @@ fn every_copied_table_outlasts_the_disks_of_three_replicas_in_turn() {
         (start(federation(3, &Keys::default(), |_, _| true)), Node::new().started());
     let mut before = Vec::new();
     for node in &mut nodes {
-        let by_hand =
-            Vec::from_iter(copied::TABLES.into_iter().filter(|it| !make_row(node, it, &host)));
+        let by_hand = Vec::from_iter(copied::tables().filter(|it| !make_row(node, *it, &host)));
         node.kill();
         let store = Store::open(&node.path("data"), None, |_| ()).unwrap();
         for table in by_hand {
@@ -499,7 +499,7 @@ fn every_copied_table_outlasts_the_disks_of_three_replicas_in_turn() {
     for (node, before) in nodes.iter().zip(before) {
         let after = copied_rows(node);
         for (table, rows) in before {
-            assert!(!rows.is_empty() && rows.is_subset(&after[table]), "{table} of {}", node.name);
+            assert!(!rows.is_empty() && rows.is_subset(&after[&table]), "{table} of {}", node.name);
         }
     }
 }

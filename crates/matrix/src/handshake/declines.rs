@@ -8,7 +8,8 @@ use std::collections::HashMap;
 
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
-use roomstate_node::copied::{self, OWED_DECLINES as TABLE};
+use roomstate_node::copied;
+use roomstate_node::tables::OWED_DECLINES;
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_protocol::Timers;
 use ruma::api::federation::event::get_event;
@@ -105,7 +106,9 @@ async fn owe(matrix: &Matrix, decline: Decline) -> Result<(), MatrixError> {
         delete(matrix, surplus).await?;
     }
     let (row, records) = (decline.clone(), &matrix.rooms.context().records);
-    records.run(move |it| copied::put(it, TABLE, &row.key(), &serde_json::to_vec(&row)?)).await?;
+    records
+        .run(move |it| copied::put(it, OWED_DECLINES, &row.key(), &serde_json::to_vec(&row)?))
+        .await?;
     // The invite stays open until the decline has its copies, so that the retry finds it.
     if let Err(error) = matrix.replicas.save_records(None).await {
         delete(matrix, &decline).await?;
@@ -216,7 +219,7 @@ impl Decline {
         if context.losses.may_lack_anything() || !matrix.replicas.has_room_list() {
             return Ok(Some(Progress::Owed));
         }
-        if context.records.run(move |it| it.get(TABLE, &key)).await?.is_none() {
+        if context.records.run(move |it| it.get(OWED_DECLINES, &key)).await?.is_none() {
             return Ok(Some(Progress::Over));
         }
         self.close(matrix).await?;
@@ -290,12 +293,12 @@ async fn own_entry(matrix: &Matrix, room_id: &RoomId, user: &str) -> Result<Opti
 }
 
 async fn stored(matrix: &Matrix) -> Result<Vec<Decline>, JobError> {
-    notices::rows(matrix, TABLE).await
+    notices::rows(matrix, OWED_DECLINES).await
 }
 
 async fn delete(matrix: &Matrix, decline: &Decline) -> Result<(), JobError> {
     let key = decline.key();
-    matrix.rooms.context().records.run(move |it| copied::delete(it, TABLE, &key)).await?;
+    matrix.rooms.context().records.run(move |it| copied::delete(it, OWED_DECLINES, &key)).await?;
     // Its reason may be redacted.
     matrix.replicas.scrub_records_soon();
     Ok(())

@@ -21,10 +21,10 @@ use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, is_user_of, json, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed, now_ms};
-use roomstate_node::copied::{self, INVITES};
 use roomstate_node::invite::{Invite, Key, Stripped, preview_for, preview_on_member, stripped};
 use roomstate_node::rooms::{Context, acl_allows};
-use roomstate_node::{Priority, errors};
+use roomstate_node::tables::{self, INVITES};
+use roomstate_node::{Priority, copied, errors};
 use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -321,14 +321,14 @@ async fn drop_owed_declines(matrix: &Matrix, join: &Pdu) -> Result<(), roomstate
     let subject = (join.room_id().to_owned(), join.sender().to_owned());
     let dropping = matrix.rooms.context().records.run(move |records| {
         let mut keys = Vec::new();
-        records.each(copied::OWED_DECLINES, |key, _| {
+        records.each(tables::OWED_DECLINES, |key, _| {
             if serde_json::from_slice(key)
                 .is_ok_and(|(room_id, user, _): (_, _, i64)| subject == (room_id, user))
             {
                 keys.push(key.to_vec());
             }
         })?;
-        keys.iter().try_for_each(|key| copied::delete(records, copied::OWED_DECLINES, key))
+        keys.iter().try_for_each(|key| copied::delete(records, tables::OWED_DECLINES, key))
     });
     dropping.await
 }

@@ -4,8 +4,9 @@
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, now_ms};
-use roomstate_node::copied::{self, REMOVAL_NOTICES as TABLE};
+use roomstate_node::copied;
 use roomstate_node::member::Member;
+use roomstate_node::tables::{REMOVAL_NOTICES, Table};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
 use serde::de::DeserializeOwned;
@@ -123,9 +124,10 @@ async fn owe(matrix: &Matrix, server: ServerName, removal: &Pdu) -> Result<(), J
     let row = notice.clone();
     let is_new = matrix.rooms.context().records.run(move |records| {
         let key = row.event_id.as_bytes();
-        match records.get(TABLE, key)? {
+        match records.get(REMOVAL_NOTICES, key)? {
             Some(_) => Ok(false),
-            None => copied::put(records, TABLE, key, &serde_json::to_vec(&row)?).map(|()| true),
+            None => copied::put(records, REMOVAL_NOTICES, key, &serde_json::to_vec(&row)?)
+                .map(|()| true),
         }
     });
     if is_new.await? {
@@ -156,13 +158,13 @@ async fn send(matrix: Matrix, notice: Notice, mut whole: Option<Raw>) {
 }
 
 async fn stored(matrix: &Matrix) -> Result<Vec<Notice>, JobError> {
-    rows(matrix, TABLE).await
+    rows(matrix, REMOVAL_NOTICES).await
 }
 
 /// The readable rows of a table of the records.
 pub(crate) async fn rows<T: DeserializeOwned + Send + 'static>(
     matrix: &Matrix,
-    table: &'static str,
+    table: Table,
 ) -> Result<Vec<T>, JobError> {
     let list = matrix.rooms.context().records.run(move |records| {
         let mut rows = Vec::new();
@@ -177,6 +179,6 @@ async fn delete(matrix: &Matrix, notice: Notice) -> Result<(), JobError> {
         .rooms
         .context()
         .records
-        .run(move |it| copied::delete(it, TABLE, notice.event_id.as_bytes()))
+        .run(move |it| copied::delete(it, REMOVAL_NOTICES, notice.event_id.as_bytes()))
         .await
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::now;
+use roomstate_node::tables::{OWED_EVENTS, PASSED_BEFORE_A_WITHDRAWAL};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_protocol::Time;
 use roomstate_room::Position;
@@ -13,10 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::owed::{Change, Finding, Mention, Owed};
 use crate::roster::{Follower, Share, roster, store_follower};
 
-/// By follower and event.
-const TABLE: &str = "owed";
-/// The events that a withdrawal has moved in the log after all followers had passed them.
-const PASSED_TABLE: &str = "passed before a withdrawal";
 /// Its value for one that some follower had not shown by then.
 const WAS_OWED: &[u8] = b"owed";
 /// Positions that one job looks through. Only the events that are due are read.
@@ -99,7 +96,7 @@ pub(super) fn forget(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobEr
     with_lists(room, |lists, room| {
         let owed = lists.by_follower.remove(name).unwrap_or_default();
         let mut ids = owed.open().chain(owed.given_up());
-        Ok(ids.try_for_each(|id| room.log_mut().delete(TABLE, &key_of(name, id)))?)
+        Ok(ids.try_for_each(|id| room.log_mut().delete(OWED_EVENTS, &key_of(name, id)))?)
     })
 }
 
@@ -204,7 +201,7 @@ pub fn prepare_for_withdrawal(room: &mut LiveRoom) -> Result<(), JobError> {
             let is_owed = owed.contains(&id) || position >= oldest_unread;
             if !room.is_outlier_at(position) && room.verdict_at(position).is_ok() {
                 let value = if is_owed { WAS_OWED } else { b"" };
-                room.log_mut().put(PASSED_TABLE, id.as_bytes(), value)?;
+                room.log_mut().put(PASSED_BEFORE_A_WITHDRAWAL, id.as_bytes(), value)?;
             }
         }
         Ok(())
@@ -213,7 +210,7 @@ pub fn prepare_for_withdrawal(room: &mut LiveRoom) -> Result<(), JobError> {
 
 /// Whether some follower had not shown an event when a withdrawal took its state.
 pub(crate) fn was_owed_at_withdrawal(room: &mut LiveRoom, id: &EventId) -> Result<bool, JobError> {
-    Ok(room.log_mut().get(PASSED_TABLE, id.as_bytes())?.as_deref() == Some(WAS_OWED))
+    Ok(room.log_mut().get(PASSED_BEFORE_A_WITHDRAWAL, id.as_bytes())?.as_deref() == Some(WAS_OWED))
 }
 
 fn with_lists<T>(
@@ -229,7 +226,7 @@ fn with_lists<T>(
 impl Lists {
     fn read(room: &mut LiveRoom) -> Result<Self, JobError> {
         let (mut lists, mut rows) = (Self::default(), Vec::new());
-        room.log_mut().each(TABLE, |key, json| {
+        room.log_mut().each(OWED_EVENTS, |key, json| {
             if let (Some((name, id)), Ok(row)) =
                 (key.split_last_chunk(), serde_json::from_slice::<Row>(json))
             {
@@ -257,7 +254,7 @@ impl Lists {
     ) -> Result<(), JobError> {
         self.last_number += 1;
         let row = serde_json::to_vec(&Row { number: self.last_number, is_given_up });
-        Ok(room.log_mut().put(TABLE, key, &row.map_err(JobError::internal)?)?)
+        Ok(room.log_mut().put(OWED_EVENTS, key, &row.map_err(JobError::internal)?)?)
     }
 
     fn note_checked(
@@ -271,7 +268,7 @@ impl Lists {
         }
         for change in self.of(name).note_checked(findings, now().time) {
             match change {
-                Change::Removed(id) => room.log_mut().delete(TABLE, &key_of(name, id))?,
+                Change::Removed(id) => room.log_mut().delete(OWED_EVENTS, &key_of(name, id))?,
                 Change::GivenUp(id) => {
                     tracing::warn!(
                         room = room.room_id().as_str(),
@@ -304,7 +301,7 @@ impl Lists {
             follower.after = id;
             if is_to_be_sent(room, name, *follower, position)?
                 && let key = key_of(name, id)
-                && room.log_mut().get(TABLE, &key)?.is_none()
+                && room.log_mut().get(OWED_EVENTS, &key)?.is_none()
             {
                 self.store(room, &key, false)?;
                 self.of(name).add(id, false);
@@ -361,7 +358,8 @@ fn is_to_be_sent(
     let may_be_taken = Some(position) <= roster(room)?.last_forgotten;
     let share = if may_be_taken { Share::Everything } else { follower.share };
     if !is_due(room, name, Follower { share, ..follower }, position)?
-        || follower.is_rewound && room.log_mut().get(PASSED_TABLE, id.as_bytes())?.is_some()
+        || follower.is_rewound
+            && room.log_mut().get(PASSED_BEFORE_A_WITHDRAWAL, id.as_bytes())?.is_some()
         || room.present().check_acl(name).is_err()
     {
         return Ok(false);

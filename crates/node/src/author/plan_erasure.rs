@@ -9,7 +9,8 @@ use roomstate_event::{Pdu, RoomId};
 use roomstate_protocol::Timers;
 use roomstate_room::is_kept_whole;
 use roomstate_store::Database;
-use roomstate_store::copied::{self, PLANS};
+use roomstate_store::copied;
+use roomstate_store::tables::PLANS;
 
 use super::{Author, Plan, Transaction, retries};
 use crate::{JobError, LiveRoom, Priority, errors};

@@ -19,7 +19,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
-use roomstate_store::copied::{self, PLANS};
+use roomstate_store::copied;
+use roomstate_store::tables::PLANS;
 use roomstate_store::{Database, intact_stretch};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;

@@ -19,7 +19,8 @@ use roomstate_event::{EventError, EventId, Pdu, RoomId, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::parents::Position;
 use roomstate_protocol::sync::wire::unpack_ids;
-use roomstate_store::transactions::{FIELD, SEARCHED, TABLE, UNMARKED};
+use roomstate_store::tables::TRANSACTION_EVENTS;
+use roomstate_store::transactions::{FIELD, SEARCHED, UNMARKED};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 use tokio::sync::OwnedMutexGuard;
@@ -82,7 +83,7 @@ impl Transaction {
 
     /// The transaction that an event of an earlier version had named, before it was redacted here.
     pub(crate) fn erased_from(room: &mut LiveRoom, event: &Pdu) -> Result<Option<Self>, JobError> {
-        let kept = room.log_mut().get(TABLE, event.id().as_bytes())?;
+        let kept = room.log_mut().get(TRANSACTION_EVENTS, event.id().as_bytes())?;
         Ok(kept.and_then(|text| Self::from_text(str::from_utf8(&text).ok()?)))
     }
 
@@ -165,7 +166,7 @@ pub(super) fn event_of_request(
 }
 
 fn unmarked(room: &mut LiveRoom) -> Result<Vec<EventId>, JobError> {
-    Ok(unpack_ids(&room.log_mut().get(TABLE, UNMARKED)?.unwrap_or_default()))
+    Ok(unpack_ids(&room.log_mut().get(TRANSACTION_EVENTS, UNMARKED)?.unwrap_or_default()))
 }
 
 fn in_doubt(event: EventId) -> MatrixError {
@@ -181,7 +182,7 @@ fn listed_event(
     transaction: Option<Transaction>,
 ) -> Result<Option<EventId>, JobError> {
     let Some(Transaction(hash)) = transaction else { return Ok(None) };
-    let id = room.log_mut().get(TABLE, &hash)?.and_then(|id| id.try_into().ok());
+    let id = room.log_mut().get(TRANSACTION_EVENTS, &hash)?.and_then(|id| id.try_into().ok());
     Ok(id.map(EventId::from_bytes))
 }
 
@@ -230,8 +231,12 @@ pub(super) fn note(
     event: EventId,
 ) -> Result<(), JobError> {
     let Some(Transaction(hash)) = transaction else { return Ok(()) };
-    if room.log_mut().get(TABLE, &hash)?.is_none_or(|listed| listed != event.as_bytes()) {
-        room.log_mut().put(TABLE, &hash, event.as_bytes())?;
+    if room
+        .log_mut()
+        .get(TRANSACTION_EVENTS, &hash)?
+        .is_none_or(|listed| listed != event.as_bytes())
+    {
+        room.log_mut().put(TRANSACTION_EVENTS, &hash, event.as_bytes())?;
     }
     Ok(())
 }
@@ -239,7 +244,7 @@ pub(super) fn note(
 /// Lists the transactions of our events that are new to the room's file. They may have come from
 /// another disk.
 fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
-    let last = room.log_mut().get(TABLE, SEARCHED)?.and_then(|id| id.try_into().ok());
+    let last = room.log_mut().get(TRANSACTION_EVENTS, SEARCHED)?.and_then(|id| id.try_into().ok());
     let searched = last.and_then(|id| room.position(&EventId::from_bytes(id)));
     let newest = room.end().back(1);
     if searched == Some(newest) {
@@ -254,7 +259,7 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
             if Transaction::may_be_lost_from(&event) {
                 let newest = [event.id()].into_iter().chain(unmarked(room)?).take(MAX_UNMARKED);
                 room.log_mut().put(
-                    TABLE,
+                    TRANSACTION_EVENTS,
                     UNMARKED,
                     &Vec::from_iter(newest.flat_map(|it| *it.as_bytes())),
                 )?;
@@ -270,7 +275,7 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
         }
     }
     let newest = room.id_at(newest);
-    Ok(room.log_mut().put(TABLE, SEARCHED, newest.as_bytes())?)
+    Ok(room.log_mut().put(TRANSACTION_EVENTS, SEARCHED, newest.as_bytes())?)
 }
 
 /// Lets the requests for one transaction or one entry take turns, where making an event takes several jobs.

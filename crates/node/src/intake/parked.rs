@@ -22,6 +22,7 @@ use roomstate_protocol::keys::Searches;
 use roomstate_protocol::merges::WaitingWork;
 use roomstate_protocol::{Backoff, Random, Time, Timers};
 use roomstate_room::is_kept_whole;
+use roomstate_store::tables::PARKED_EVENTS;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
@@ -34,7 +35,6 @@ use crate::keys::{MissingKey, RoomKeys};
 use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Priority};
 
-const TABLE: &str = "parked";
 const FULL: &str = "too many events are waiting for a key or a create event";
 
 pub(crate) type Name = [u8; 32];
@@ -108,7 +108,7 @@ impl Parked {
     pub fn load(context: Arc<Context>, rooms: Rooms) -> Result<Self, JobError> {
         let mut index = Index::default();
         context.records.transact(|records| {
-            records.each(TABLE, |name, stored| {
+            records.each(PARKED_EVENTS, |name, stored| {
                 let entry =
                     split(stored).and_then(|(line, _)| serde_json::from_slice::<Entry>(line).ok());
                 if let (Ok(name), Some(entry)) = (name.try_into(), entry) {
@@ -172,7 +172,7 @@ impl Parked {
                         continue;
                     }
                     let line = serde_json::to_vec(&entry)?;
-                    records.put(TABLE, &name, &[&line, &b"\n"[..], &json].concat())?;
+                    records.put(PARKED_EVENTS, &name, &[&line, &b"\n"[..], &json].concat())?;
                     self.context.room_files.mark_parked(records, &entry.room_id)?;
                     self.forget(&mut index, &name);
                     self.want_key_of(&entry);
@@ -225,7 +225,7 @@ impl Parked {
         self.context.records.transact(|records| {
             names.iter().try_for_each(|name| {
                 self.forget(&mut self.index.lock(), name);
-                records.delete(TABLE, name)
+                records.delete(PARKED_EVENTS, name)
             })
         })
     }
@@ -246,12 +246,12 @@ impl Parked {
     pub(super) fn erase(&self, names: &[Name], version: RoomVersion) -> Result<(), JobError> {
         self.context.records.transact(|records| {
             for name in names {
-                let stored = records.get(TABLE, name)?.unwrap_or_default();
+                let stored = records.get(PARKED_EVENTS, name)?.unwrap_or_default();
                 let Some((line, json)) = split(&stored) else { continue };
                 if let Some(event) = Pdu::parse(json, version).ok().filter(|it| !is_kept_whole(it))
                 {
                     let copy = event.redacted().to_json();
-                    records.put(TABLE, name, &[line, b"\n", copy.as_bytes()].concat())?;
+                    records.put(PARKED_EVENTS, name, &[line, b"\n", copy.as_bytes()].concat())?;
                 }
                 self.index.lock().entries.get_mut(name).map(|entry| entry.origin.take());
             }
@@ -325,10 +325,10 @@ impl Parked {
                     .filter(|it| it.verdict().is_some())
                     .cloned();
                 let Some(entry) = entry else { continue };
-                let stored = records.get(TABLE, name)?.unwrap_or_default();
+                let stored = records.get(PARKED_EVENTS, name)?.unwrap_or_default();
                 let Some((_, json)) = split(&stored) else { continue };
                 records.put(
-                    TABLE,
+                    PARKED_EVENTS,
                     name,
                     &[&serde_json::to_vec(&entry)?, &b"\n"[..], json].concat(),
                 )?;
@@ -502,7 +502,7 @@ impl Parked {
     pub fn read(&self, names: &[Name]) -> Result<Vec<Bytes>, JobError> {
         self.context.records.transact(|records| {
             let read = |name: &Name| {
-                let stored = records.get(TABLE, name)?.unwrap_or_default();
+                let stored = records.get(PARKED_EVENTS, name)?.unwrap_or_default();
                 Ok(Bytes::copy_from_slice(split(&stored).unwrap_or_default().1))
             };
             names.iter().map(read).collect()

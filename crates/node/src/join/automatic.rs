@@ -9,6 +9,7 @@ use roomstate_federation::{Client, HostPort, MatrixError, escape};
 use roomstate_protocol::join::{RoomAddress, RoomName};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::Database;
+use roomstate_store::tables::FOLLOWED_UPGRADES;
 use tokio::time::sleep;
 
 use super::{JoinError, JoinRequest, Joins, MAX_CONTACTS, PlainJoins, Stage};
@@ -16,9 +17,6 @@ use crate::{JobError, LiveRoom, Priority};
 
 /// Whoever may upgrade a room could otherwise lead this server through any number of rooms.
 const MAX_UPGRADES: usize = 16;
-
-/// By a room's ID, the room to which its tombstone has led.
-const SUCCESSORS: &str = "followed upgrades";
 
 /// One entry of `auto_join`.
 struct Entry<'a> {
@@ -44,8 +42,9 @@ impl Entry<'_> {
             while self.upgrades.fetch_add(1, Ordering::Relaxed) < MAX_UPGRADES {
                 let (key, followed) = (room_id.clone(), next.room_id.clone());
                 let value = followed.clone();
-                let note =
-                    move |it: &mut Database| it.put(SUCCESSORS, key.as_bytes(), value.as_bytes());
+                let note = move |it: &mut Database| {
+                    it.put(FOLLOWED_UPGRADES, key.as_bytes(), value.as_bytes())
+                };
                 let _ = self.joins.parts.records.run(note).await;
                 next = tokio::select! {
                     biased;
@@ -79,8 +78,12 @@ async fn replacement(joins: &Joins, room_id: &RoomId, followed: Option<&RoomId>)
 async fn successor_of_deleted(joins: &Joins, room_id: &RoomId) -> Option<RoomId> {
     joins.rooms.require_not_deleted(room_id).err()?;
     let key = room_id.clone();
-    let stored =
-        joins.parts.records.run(move |it| it.get(SUCCESSORS, key.as_bytes())).await.ok()??;
+    let stored = joins
+        .parts
+        .records
+        .run(move |it| it.get(FOLLOWED_UPGRADES, key.as_bytes()))
+        .await
+        .ok()??;
     Some((*String::from_utf8_lossy(&stored)).into())
 }
 

@@ -10,7 +10,8 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_protocol::join::ChosenBy;
 use roomstate_room::is_kept_whole;
-use roomstate_store::copied::{self, JOINS};
+use roomstate_store::copied;
+use roomstate_store::tables::{JOINS, SIGNED_JOINS};
 use roomstate_store::{Database, Losses};
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +21,6 @@ use super::{JoinStatus, MAX_CONTACTS, Stage};
 use crate::witness::RoomWitnesses;
 use crate::{JobError, Records};
 
-/// For each room ID, the join events that have been signed although none is verified.
-const SIGNED_TABLE: &str = "signed joins";
 /// How many contacts a join keeps, of all its requests.
 const MAX_KEPT_CONTACTS: usize = 3 * MAX_CONTACTS;
 
@@ -263,7 +262,7 @@ impl SavedJoin {
 
     pub(super) fn store(&self, records: &mut Database) -> io::Result<()> {
         let key = self.status.room_id.as_bytes();
-        records.delete(SIGNED_TABLE, key)?;
+        records.delete(SIGNED_JOINS, key)?;
         crate::own_users::note_in(records, &self.status.user)?;
         copied::put(records, JOINS, key, &serde_json::to_vec(self)?)
     }
@@ -301,7 +300,7 @@ pub fn unfinished_rooms(records: &crate::Records) -> Result<HashSet<RoomId>, Job
 
 pub(super) fn is_stored(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
     let key = room_id.as_bytes();
-    Ok(records.get(JOINS, key)?.is_some() || records.get(SIGNED_TABLE, key)?.is_some())
+    Ok(records.get(JOINS, key)?.is_some() || records.get(SIGNED_JOINS, key)?.is_some())
 }
 
 /// Deletes all that is stored of a room's joins. Says whether there was anything.
@@ -310,7 +309,7 @@ pub(super) fn delete(records: &mut Database, room_id: &RoomId) -> io::Result<boo
     if records.get(JOINS, key)?.is_some() {
         copied::delete(records, JOINS, key)?;
     }
-    records.delete(SIGNED_TABLE, key)?;
+    records.delete(SIGNED_JOINS, key)?;
     Ok(was_there)
 }
 
@@ -339,15 +338,15 @@ pub(super) async fn set_signed_joins(
         let all = others.filter(|join| join.sender() != user).chain(joins);
         let all = Vec::from_iter(all.map(|join| (join.version(), join.to_json())));
         match all.is_empty() {
-            true => records.delete(SIGNED_TABLE, room_id.as_bytes()),
-            false => records.put(SIGNED_TABLE, room_id.as_bytes(), &serde_json::to_vec(&all)?),
+            true => records.delete(SIGNED_JOINS, room_id.as_bytes()),
+            false => records.put(SIGNED_JOINS, room_id.as_bytes(), &serde_json::to_vec(&all)?),
         }
     };
     records.run(replace).await
 }
 
 fn read_signed_joins(records: &mut Database, room_id: &RoomId) -> io::Result<Vec<Pdu>> {
-    let stored = records.get(SIGNED_TABLE, room_id.as_bytes())?.unwrap_or_default();
+    let stored = records.get(SIGNED_JOINS, room_id.as_bytes())?.unwrap_or_default();
     let stored: Vec<(RoomVersion, String)> = serde_json::from_slice(&stored).unwrap_or_default();
     Ok(stored.iter().filter_map(|(version, it)| Pdu::parse(it.as_bytes(), *version).ok()).collect())
 }

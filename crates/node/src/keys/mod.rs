@@ -22,6 +22,7 @@ use roomstate_federation::{Client, KeyDocument, Keyring};
 pub use roomstate_protocol::keys::MissingKey;
 use roomstate_protocol::keys::{MissingKeys, NotarisedKeys};
 use roomstate_store::Folder;
+use roomstate_store::tables::KNOWN_KEYS;
 use tokio::sync::{Notify, mpsc, watch};
 
 pub use self::operator::OperatorError;
@@ -222,9 +223,7 @@ impl KeyStore {
         let names = Vec::from_iter(servers.iter().flat_map(|it| self.keyring().document_names(it)));
         tracing::info!(documents = names.len(), "dropping key documents that no event needs");
         let delete = move |records: &mut roomstate_store::Database| {
-            names
-                .iter()
-                .try_for_each(|name| records.delete(stored::DOCUMENTS_TABLE, name.as_bytes()))
+            names.iter().try_for_each(|name| records.delete(KNOWN_KEYS, name.as_bytes()))
         };
         // A failure stops the server.
         let _ = self.0.records.run(delete).await;

@@ -10,18 +10,15 @@ use roomstate_federation::{Client, KeyDocument, KeySources, Keyring, now_ms};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Database;
 use roomstate_store::Folder;
-use roomstate_store::copied::{self, APPOINTMENTS, APPROVALS, OWN_KEYS};
+use roomstate_store::copied;
+use roomstate_store::tables::{
+    APPOINTMENTS, APPROVALS, APPROVED_KEYS, IMPORTED_RETIREMENTS, KNOWN_KEYS, OWN_KEYS,
+    PINNED_KEYS, RETIRED_KEYS, Table,
+};
 use sha2::{Digest, Sha256};
 
 use crate::{Records, Settings};
 
-pub(super) const DOCUMENTS_TABLE: &str = "keys";
-/// Earlier versions kept all approved keys in one row, which replicas could not merge.
-const APPROVED_TABLE: &str = "approved";
-const PINNED_TABLE: &str = "pinned";
-const RETIRED_TABLE: &str = "retired";
-/// The [notes of retirements](KeyDocument::noting) that came with imports, as keys without values.
-const IMPORTED_RETIREMENTS_TABLE: &str = "imported retirements";
 /// The pinned keys are stored in pieces. SQLite copies a whole row whenever a search passes it, so
 /// one row with thousands of keys would slow down all the server's records.
 const PIECE_BYTES: usize = 1024;
@@ -74,7 +71,7 @@ pub(super) fn open_keyring(
 
     let saving = records.clone();
     let save = move |name: &str, json: Option<&str>| {
-        saving.0.change_soon(DOCUMENTS_TABLE, name.as_bytes(), json.map(str::as_bytes));
+        saving.0.change_soon(KNOWN_KEYS, name.as_bytes(), json.map(str::as_bytes));
     };
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
@@ -85,16 +82,16 @@ pub(super) fn open_keyring(
     keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
     keyring.borrow_from(lenders(settings, own_key_is_new)?);
     records.transact(|records| {
-        if let Some(json) = records.get(APPROVED_TABLE, b"")? {
+        if let Some(json) = records.get(APPROVED_KEYS, b"")? {
             keep_approval(records, &json)?;
         }
         records.each(APPROVALS, |_, json| restore_approval(&keyring, json))?;
         records.each(APPOINTMENTS, |json, _| restore_appointment(&keyring, json))?;
-        records.each(IMPORTED_RETIREMENTS_TABLE, |json, _| {
+        records.each(IMPORTED_RETIREMENTS, |json, _| {
             let note = KeyDocument::parse(&String::from_utf8_lossy(json));
             note.iter().for_each(|it| keyring.recall_retirement(it));
         })?;
-        records.each(DOCUMENTS_TABLE, |name, json| {
+        records.each(KNOWN_KEYS, |name, json| {
             keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
         })
     })?;
@@ -125,7 +122,7 @@ fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<KeySources> {
 /// The rows of the keys that have ever been pinned here, and those keys as JSON.
 fn read_pinned(records: &mut Database) -> io::Result<(Vec<Vec<u8>>, Vec<u8>)> {
     let (mut rows, mut stored) = (Vec::new(), Vec::new());
-    records.each(PINNED_TABLE, |row, piece| {
+    records.each(PINNED_KEYS, |row, piece| {
         rows.push(row.to_vec());
         stored.extend_from_slice(piece);
     })?;
@@ -135,14 +132,14 @@ fn read_pinned(records: &mut Database) -> io::Result<(Vec<Vec<u8>>, Vec<u8>)> {
 /// The IDs of a server's keys that have ever been pinned here, by an import too.
 pub(crate) fn pinned_ids(records: &mut Database, server: &str) -> io::Result<Vec<String>> {
     let (rows, stored) = read_pinned(records)?;
-    let keys = if rows.is_empty() { Keys::default() } else { read_stored(PINNED_TABLE, &stored) };
+    let keys = if rows.is_empty() { Keys::default() } else { read_stored(PINNED_KEYS, &stored) };
     Ok(keys.of(server).map(|(id, _)| id.into()).collect())
 }
 
 /// The IDs of this server's keys that it has retired.
 pub(crate) fn retired_ids(records: &mut Database) -> io::Result<Vec<String>> {
     let mut ids = Vec::new();
-    records.each(RETIRED_TABLE, |id, _| ids.push(String::from_utf8_lossy(id).into()))?;
+    records.each(RETIRED_KEYS, |id, _| ids.push(String::from_utf8_lossy(id).into()))?;
     Ok(ids)
 }
 
@@ -152,11 +149,11 @@ pub(crate) fn pin_imported(
     ImportedKeys { mut keys, retirements }: ImportedKeys,
 ) -> io::Result<()> {
     for note in retirements {
-        records.put(IMPORTED_RETIREMENTS_TABLE, note.json().as_bytes(), b"")?;
+        records.put(IMPORTED_RETIREMENTS, note.json().as_bytes(), b"")?;
     }
     let (rows, stored) = read_pinned(records)?;
     if !rows.is_empty() {
-        keys.extend(&read_stored(PINNED_TABLE, &stored));
+        keys.extend(&read_stored(PINNED_KEYS, &stored));
     }
     pin(records, keys).map(drop)
 }
@@ -168,11 +165,11 @@ fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
     // Usually nothing has changed, and reading thousands of keys again would slow the start.
     if keys.to_json().as_bytes() != stored {
         if !rows.is_empty() {
-            add_missing(&mut keys, &read_stored(PINNED_TABLE, &stored));
+            add_missing(&mut keys, &read_stored(PINNED_KEYS, &stored));
         }
-        rows.iter().try_for_each(|row| records.delete(PINNED_TABLE, row))?;
+        rows.iter().try_for_each(|row| records.delete(PINNED_KEYS, row))?;
         for (number, piece) in (0_u32..).zip(keys.to_json().as_bytes().chunks(PIECE_BYTES)) {
-            records.put(PINNED_TABLE, &number.to_be_bytes(), piece)?;
+            records.put(PINNED_KEYS, &number.to_be_bytes(), piece)?;
         }
     }
     Ok(keys)
@@ -180,14 +177,14 @@ fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
 
 /// Every key of this server but the one in use, each retired at the first start that found it so.
 fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<Vec<(String, i64)>> {
-    records.delete(RETIRED_TABLE, own.key_id().as_bytes())?;
+    records.delete(RETIRED_KEYS, own.key_id().as_bytes())?;
     let mut retired = Vec::new();
     for (id, _) in keys.of(own.server()).filter(|(id, _)| *id != own.key_id()) {
-        let stored = records.get(RETIRED_TABLE, id.as_bytes())?.and_then(|it| it.try_into().ok());
+        let stored = records.get(RETIRED_KEYS, id.as_bytes())?.and_then(|it| it.try_into().ok());
         let expired_ms = stored.map_or_else(now_ms, i64::from_le_bytes);
         if stored.is_none() {
             tracing::info!(key_id = id, "retired a signing key");
-            records.put(RETIRED_TABLE, id.as_bytes(), &expired_ms.to_le_bytes())?;
+            records.put(RETIRED_KEYS, id.as_bytes(), &expired_ms.to_le_bytes())?;
         }
         retired.push((id.into(), expired_ms));
     }
@@ -231,10 +228,10 @@ pub(super) fn restore_appointment(keyring: &Keyring, json: &[u8]) {
 }
 
 /// A stored key that cannot be read costs only itself. Events that need it wait, and name it.
-fn read_stored(table: &str, json: &[u8]) -> Keys {
+fn read_stored(table: Table, json: &[u8]) -> Keys {
     let (keys, problems) = Keys::read_file(json).unwrap_or_else(|it| (Keys::default(), vec![it]));
     for problem in problems {
-        tracing::error!(table, %problem, "passing over a stored key");
+        tracing::error!(%table, %problem, "passing over a stored key");
     }
     keys
 }

@@ -7,12 +7,10 @@ use std::io;
 
 use roomstate_event::EventId;
 use roomstate_store::Database;
+use roomstate_store::tables::MEMBER_LINKS;
 
 use super::entries::entry_of;
 use super::{Ending, Inner, Member, MemberError};
-
-/// Event IDs without values. They outlast the membership.
-const TABLE: &str = "member links";
 
 impl Member {
     /// Records the events of a link that is about to be given. The handover sees to those in the timeline.
@@ -34,7 +32,7 @@ impl Member {
     pub async fn linked_among(&self, events: Vec<EventId>) -> Result<Option<EventId>, MemberError> {
         self.read(move |member, database, _| {
             for id in events {
-                if database.get(TABLE, &key(member, &id))?.is_some() {
+                if database.get(MEMBER_LINKS, &key(member, &id))?.is_some() {
                     return Ok(Some(id));
                 }
             }
@@ -45,9 +43,9 @@ impl Member {
 }
 
 pub(super) fn note(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<()> {
-    match database.get(TABLE, &key(member, id))? {
+    match database.get(MEMBER_LINKS, &key(member, id))? {
         Some(_) => Ok(()),
-        None => database.put(TABLE, &key(member, id), &[]),
+        None => database.put(MEMBER_LINKS, &key(member, id), &[]),
     }
 }
 

@@ -6,7 +6,7 @@ use std::io;
 
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_protocol::feed::wire::MAX_DELIVERED;
-use roomstate_store::Database;
+use roomstate_store::{Database, Table};
 use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
@@ -82,11 +82,7 @@ pub(super) fn erase_if_covered(
     }
 }
 
-fn find(
-    member: &Inner,
-    database: &mut Database,
-    id: &EventId,
-) -> io::Result<Option<(&'static str, Pdu)>> {
+fn find(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<Option<(Table, Pdu)>> {
     for table in [OWN_COPIES, OWED] {
         if let Some(json) = database.get(table, &member.tables.key(id.as_bytes()))? {
             return Ok(Pdu::parse(&json, member.create.version()).ok().map(|it| (table, it)));
@@ -112,7 +108,11 @@ pub(super) fn owe(tables: Tables, database: &mut Database, id: &EventId) -> io::
 }
 
 /// A room's events in one of the two tables, ancestors first.
-pub(super) fn read_all(create: &Pdu, database: &mut Database, table: &str) -> io::Result<Vec<Pdu>> {
+pub(super) fn read_all(
+    create: &Pdu,
+    database: &mut Database,
+    table: Table,
+) -> io::Result<Vec<Pdu>> {
     let mut events = Vec::new();
     let take = |_: &[u8], json: &[u8]| events.extend(Pdu::parse(json, create.version()));
     Tables::of(create).each(database, table, take)?;

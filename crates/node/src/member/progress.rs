@@ -27,6 +27,8 @@ use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Checkpoint, Link, StatementSignature};
 use roomstate_event::{EventId, Pdu, RoomVersion, ServerName, base64};
 use roomstate_store::Database;
+pub(super) use roomstate_store::tables::member::*;
+use roomstate_store::tables::{self, Scope, TAG_BYTES, Table};
 use serde::{Deserialize, Serialize};
 
 use super::Beginning;
@@ -36,28 +38,8 @@ use super::extent::{Cursor, Extent};
 use super::outgoing::{self, Outgoing};
 use super::own_tips::OwnTips;
 
-const ROOMS: &str = "member rooms";
-const PROGRESS: &str = "member progress";
-pub(super) const OUTBOX: &str = "member outbox";
-pub(super) const OWED: &str = "member left over";
-pub(super) const OWN_COPIES: &str = "member own copies";
-pub(super) const OWN_ORDER: &str = "member own order";
-pub(super) const FORGOTTEN: &str = "member forgotten";
-pub(super) const FORGOTTEN_ORDER: &str = "member forgotten order";
-pub(super) const SECOND_LOOKS: &str = "member second looks";
-pub(super) const SPARE_COPIES: &str = "member spare copies";
-pub(super) const OWN_JOINS: &str = "member own joins";
-pub(super) const TRANSACTIONS: &str = "member transactions";
-pub(super) const TIMELINE: &str = "member timeline";
-pub(super) const POSITIONS: &str = "member positions";
-pub(super) const REDACTED: &str = "member redacted";
-pub(super) const ANCHORS: &str = "member anchors";
-pub(super) const KICKS: &str = "member kicks";
-pub(super) const SCROLLBACKS: &str = "member scrollbacks";
-
 /// A cursor stays good for this many restarts.
 const MAX_EPOCHS: usize = 64;
-const TAG_BYTES: usize = 16;
 /// After its tag, a key has at most so many bytes that can be anything.
 const LONGEST_HASHES: usize = 64;
 
@@ -273,7 +255,7 @@ impl Tables {
         create: &Pdu,
         progress: &Progress,
         outbox: &[Outgoing],
-    ) -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
+    ) -> Vec<(Table, Vec<u8>, Vec<u8>)> {
         let mut rows = vec![
             (ROOMS, self.key([]), create.to_json().into()),
             (PROGRESS, self.key([]), serde_json::to_vec(progress).unwrap_or_default()),
@@ -292,13 +274,13 @@ impl Tables {
     pub fn each(
         self,
         database: &mut Database,
-        table: &str,
+        table: Table,
         visit: impl FnMut(&[u8], &[u8]),
     ) -> io::Result<()> {
         database.each_in(table, &self.0[..]..&self.key([u8::MAX; LONGEST_HASHES + 1]), visit)
     }
 
-    pub fn count(self, database: &mut Database, table: &str) -> io::Result<usize> {
+    pub fn count(self, database: &mut Database, table: Table) -> io::Result<usize> {
         let mut count = 0;
         self.each(database, table, |_, _| count += 1)?;
         Ok(count)
@@ -308,7 +290,7 @@ impl Tables {
     pub fn retain(
         self,
         database: &mut Database,
-        table: &str,
+        table: Table,
         mut keep: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> io::Result<()> {
         let mut unwanted = Vec::new();
@@ -318,12 +300,12 @@ impl Tables {
         unwanted.iter().try_for_each(|key| database.delete(table, key))
     }
 
-    pub fn clear(self, database: &mut Database, table: &str) -> io::Result<()> {
+    pub fn clear(self, database: &mut Database, table: Table) -> io::Result<()> {
         self.retain(database, table, |_, _| false)
     }
 
     /// Makes all our events in a table owed ones, which are deleted once the room is known to have them.
-    pub fn owe_all(self, database: &mut Database, table: &str) -> io::Result<()> {
+    pub fn owe_all(self, database: &mut Database, table: Table) -> io::Result<()> {
         let mut rows = Vec::new();
         self.each(database, table, |key, json| rows.push((key.to_vec(), json.to_vec())))?;
         rows.iter().try_for_each(|(key, json)| database.put(OWED, key, json))?;
@@ -333,17 +315,14 @@ impl Tables {
     /// Deletes the timeline, and all that is known of its earlier events. The outbox goes too, since no redaction
     /// would reach it any more: what is owed must have been kept before.
     pub fn erase_timeline(self, database: &mut Database) -> io::Result<()> {
-        let tables =
-            [TIMELINE, ANCHORS, POSITIONS, FORGOTTEN, FORGOTTEN_ORDER, SECOND_LOOKS, SPARE_COPIES];
-        tables.into_iter().chain([OUTBOX]).try_for_each(|table| self.clear(database, table))
+        tables::of_scope(Scope::Timeline).try_for_each(|table| self.clear(database, table))
     }
 
     /// Deletes the rows of one membership, but for its transactions. Its own events stay as owed ones.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
         self.erase_timeline(database)?;
         self.owe_all(database, OWN_COPIES)?;
-        let tables = [ROOMS, PROGRESS, OWN_ORDER, OWN_JOINS, REDACTED, KICKS, SCROLLBACKS];
-        tables.into_iter().try_for_each(|table| self.clear(database, table))
+        tables::of_scope(Scope::Membership).try_for_each(|table| self.clear(database, table))
     }
 
     /// The rooms of which an event of ours is kept outside the outbox.
@@ -386,7 +365,7 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
 
 fn delete_where(
     database: &mut Database,
-    table: &str,
+    table: Table,
     mut is_unwanted: impl FnMut(&[u8], &[u8]) -> bool,
 ) -> io::Result<()> {
     let mut unwanted = Vec::new();
@@ -443,7 +422,7 @@ mod tests {
         let mut database = Database::open(&folder.path().join("server.db")).unwrap();
         let (tag, key) = (Tables([1; TAG_BYTES]).key([]), Tables([1; TAG_BYTES]).key([2]));
         let rows = [(OUTBOX, &key), (TRANSACTIONS, &tag), (TRANSACTIONS, &key), (OWED, &key)];
-        rows[..3].iter().for_each(|(table, key)| database.put(table, key, b"row").unwrap());
+        rows[..3].iter().for_each(|(table, key)| database.put(*table, key, b"row").unwrap());
         recover_from_damage(&mut database).unwrap();
         let is_there = rows.map(|(table, key)| database.get(table, key).unwrap().is_some());
         assert_eq!(is_there, [false, false, true, true]);

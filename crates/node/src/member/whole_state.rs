@@ -16,6 +16,7 @@ use roomstate_certificate::{At, Hash, Path, RoomRef, StateIndex};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Backoff;
 use roomstate_protocol::feed::wire::{Changes, ChangesRequest, MAX_CHANGES_BYTES, MAX_CHUNKS};
+use roomstate_store::tables::{STATE_ENTRIES, STATE_MARK};
 use roomstate_store::{Database, remove_if_there};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -24,10 +25,6 @@ use super::residents::Miss;
 use super::{Chunk, Cursor, Inner, Member, MemberError, TIMERS, View};
 use crate::blocking;
 
-/// The event of each entry by its path: the ID, and then the event as a chunk packs it.
-const ENTRIES: &str = "entries";
-/// One row, with the [`Mark`].
-const MARK: &str = "mark";
 /// Earlier states can be read until this many entries have changed, so that a client can page
 /// through one of them while the room moves on.
 const REMEMBERED_CHANGES: usize = 20_000;
@@ -271,8 +268,9 @@ impl WholeState {
     }
 
     fn load(mut self) -> io::Result<Self> {
-        self.mark = serde_json::from_slice(&self.database.get(MARK, &[])?.unwrap_or_default())?;
-        self.database.each(ENTRIES, |path, row| {
+        self.mark =
+            serde_json::from_slice(&self.database.get(STATE_MARK, &[])?.unwrap_or_default())?;
+        self.database.each(STATE_ENTRIES, |path, row| {
             if let Ok(path) = path.try_into() {
                 self.index.set(Path(path), id_in(row));
             }
@@ -294,7 +292,7 @@ impl WholeState {
         {
             changes -= rows.len().max(1);
         }
-        self.database.put(MARK, &[], &serde_json::to_vec(&self.mark)?)?;
+        self.database.put(STATE_MARK, &[], &serde_json::to_vec(&self.mark)?)?;
         if has_redactions { self.database.scrub().map(drop) } else { self.database.commit() }
     }
 
@@ -323,11 +321,11 @@ impl WholeState {
     /// Writes a row, and returns the one that it replaces unless the two are equal.
     fn write(&mut self, (path, row): Row) -> io::Result<Option<Row>> {
         let had_entry = self.index.set(path, row.as_deref().and_then(id_in)).is_some();
-        let old = if had_entry { self.database.get(ENTRIES, &path.0)? } else { None };
+        let old = if had_entry { self.database.get(STATE_ENTRIES, &path.0)? } else { None };
         match &row {
             _ if row == old => return Ok(None),
-            Some(row) => self.database.put(ENTRIES, &path.0, row)?,
-            None => self.database.delete(ENTRIES, &path.0)?,
+            Some(row) => self.database.put(STATE_ENTRIES, &path.0, row)?,
+            None => self.database.delete(STATE_ENTRIES, &path.0)?,
         }
         Ok(Some((path, old)))
     }
@@ -374,7 +372,7 @@ impl WholeState {
         for (path, id) in entries {
             let row = match older.get(&path) {
                 Some(row) => row.clone(),
-                None => self.database.get(ENTRIES, &path.0)?,
+                None => self.database.get(STATE_ENTRIES, &path.0)?,
             };
             let packed = row.as_deref().and_then(|row| row.get(size_of::<EventId>()..));
             let event = chunk::unpack_own(packed.unwrap_or_default(), &self.room, &[id]);

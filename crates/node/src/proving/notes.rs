@@ -17,13 +17,13 @@ use roomstate_federation::{Client, ClientError, Keyring, Lane, MatrixError, Sign
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Log, Position, Room};
 use roomstate_store::Database;
+use roomstate_store::tables::SIGNED_NOTES;
 
 use crate::keys::RoomKeys;
 use crate::rooms::Rooms;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 const PATH: &str = "/_roomstate/v1/note";
-const TABLE: &str = "notes";
 /// A note is worth a request once it would save this many signatures.
 const WORTHWHILE_EVENTS: usize = 32;
 const NOTES_PER_GATHERING: usize = 32;
@@ -70,7 +70,7 @@ impl Notes {
     /// Every note that the room holds, and this server's own.
     pub fn all(&self, room: &mut LiveRoom, keys: &RoomKeys) -> Result<Vec<OriginNote>, JobError> {
         let mut stored = Vec::new();
-        room.log_mut().each(TABLE, |_, bytes| stored.push(bytes.to_vec()))?;
+        room.log_mut().each(SIGNED_NOTES, |_, bytes| stored.push(bytes.to_vec()))?;
         // A new key of ours counts for nothing in the room until its notaries have signed it.
         let own = self.own(room).ok().filter(|_| keys.is_own_key_certified());
         Ok(own.into_iter().chain(stored.iter().filter_map(|it| unpack(room, it).ok())).collect())
@@ -196,7 +196,7 @@ pub fn keep_note(room: &mut Room<Database>, note: &OriginNote, keys: &Keys) -> i
     let holds = note.check(room.create_id(), keys).is_ok();
     if holds {
         let packed = pack(room, note);
-        room.log_mut().put(TABLE, note.signature.server.as_bytes(), &packed)?;
+        room.log_mut().put(SIGNED_NOTES, note.signature.server.as_bytes(), &packed)?;
     }
     Ok(holds)
 }

@@ -7,12 +7,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roomstate_event::ServerName;
+use roomstate_store::tables::AGREED_REPLICAS;
 use tokio::sync::watch;
 
 use crate::rooms::Context;
-
-/// The last list that every server on it has shown too, in one row.
-const TABLE: &str = "agreed replicas";
 
 /// Our list, and what the others have said of theirs.
 pub(super) struct Agreement {
@@ -28,7 +26,7 @@ impl Agreement {
     pub fn load(context: Arc<Context>) -> Self {
         let settings = &context.settings;
         let list = BTreeSet::from_iter(settings.replicas.iter().chain([&settings.name]).cloned());
-        let stored = context.records.transact(|it| it.get(TABLE, b"")).ok().flatten();
+        let stored = context.records.transact(|it| it.get(AGREED_REPLICAS, b"")).ok().flatten();
         let stored = stored.and_then(|json| serde_json::from_slice(&json).ok());
         let is_reached = watch::Sender::new(list.len() == 1 || stored.as_ref() == Some(&list));
         Self { context, list, is_reached, disagreeing: Mutex::default() }
@@ -55,7 +53,7 @@ impl Agreement {
         if !*self.is_reached.borrow() {
             let list = self.list.clone();
             let store = move |it: &mut roomstate_store::Database| {
-                it.put(TABLE, b"", &serde_json::to_vec(&list)?)
+                it.put(AGREED_REPLICAS, b"", &serde_json::to_vec(&list)?)
             };
             let _ = self.context.records.run(store).await;
         }

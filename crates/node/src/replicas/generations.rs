@@ -9,21 +9,16 @@ use parking_lot::Mutex;
 use roomstate_event::ServerName;
 use roomstate_protocol::readiness::{Receipt, are_records_back};
 use roomstate_protocol::replicas::DiskGeneration;
+use roomstate_store::tables::{LOSSES_OF_REPLICAS, OWN_RUNS, REPLICA_DISKS};
 use roomstate_store::{Database, Loss, Losses};
 use serde::{Deserialize, Serialize};
 
 use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Priority, Settings, errors};
 
-/// The last tick of each of our runs, and the two counts below.
-const RUNS_TABLE: &str = "runs";
 const REFILLS: &[u8] = b"refills";
 /// The refills that were made good. All that an earlier disk had is on this one.
 const COMPLETE_REFILLS: &[u8] = b"complete refills";
-/// What we have last [heard](Heard) of each replica's disk.
-const REPLICAS_TABLE: &str = "marks";
-/// When the last loss that each replica has told us of came to light.
-const LOSSES_TABLE: &str = "losses of replicas";
 
 /// A replica's loss of its whole disk, which is neither accepted nor made good.
 #[derive(Clone, Copy, Deserialize, Serialize)]
@@ -119,7 +114,7 @@ impl Generations {
         let (run, mut tick) = (self.run, self.tick.lock().await);
         if self.has_changed.swap(false, Ordering::AcqRel) {
             let (key, value) = (run.to_be_bytes(), (*tick + 1).to_be_bytes());
-            self.context.records.run(move |records| records.put(RUNS_TABLE, &key, &value)).await?;
+            self.context.records.run(move |records| records.put(OWN_RUNS, &key, &value)).await?;
             *tick += 1;
         }
         let refills = self.context.records.run(|it| number(it, REFILLS)).await?.unwrap_or(0);
@@ -150,7 +145,7 @@ impl Generations {
                     let refills = number(records, REFILLS)?
                         .unwrap_or(0)
                         .max(held.refills.unwrap_or(0).saturating_add(1));
-                    records.put(RUNS_TABLE, REFILLS, &refills.to_be_bytes())
+                    records.put(OWN_RUNS, REFILLS, &refills.to_be_bytes())
                 })
             })
             .await?;
@@ -169,7 +164,7 @@ impl Generations {
             }
             [REFILLS, COMPLETE_REFILLS]
                 .iter()
-                .try_for_each(|it| records.put(RUNS_TABLE, it, &1_u64.to_be_bytes()))
+                .try_for_each(|it| records.put(OWN_RUNS, it, &1_u64.to_be_bytes()))
         };
         if !self.context.losses.may_lack_anything() {
             // A failure stops the server.
@@ -199,7 +194,7 @@ impl Generations {
             context.records.transact(|records| {
                 match number(records, REFILLS)?.filter(|_| is_refill) {
                     Some(refills) => {
-                        records.put(RUNS_TABLE, COMPLETE_REFILLS, &refills.to_be_bytes())
+                        records.put(OWN_RUNS, COMPLETE_REFILLS, &refills.to_be_bytes())
                     }
                     None => Ok(()),
                 }
@@ -254,10 +249,10 @@ impl Generations {
     ) -> Result<(), JobError> {
         let (records, noticed) = (&self.context.records, loss.noticed_ms.to_be_bytes());
         let get = |table, key: ServerName| records.run(move |it| it.get(table, key.as_bytes()));
-        if get(LOSSES_TABLE, name.clone()).await?.is_some_and(|it| it == noticed) {
+        if get(LOSSES_OF_REPLICAS, name.clone()).await?.is_some_and(|it| it == noticed) {
             return Ok(());
         }
-        let is_new = get(REPLICAS_TABLE, name.clone()).await?.is_none();
+        let is_new = get(REPLICA_DISKS, name.clone()).await?.is_none();
         // Being unnoted is not enough: so is an intact replica while an earlier loss is not accepted.
         if is_new && !self.context.losses.may_lack_anything() {
             for room in rooms.all().into_iter().filter(|it| !it.is_removed()) {
@@ -270,7 +265,7 @@ impl Generations {
             if is_new || loss.is_unnoted {
                 context.take_over_loss_of(&name).map_err(JobError::unavailable)?;
             }
-            context.records.transact(|it| it.put(LOSSES_TABLE, name.as_bytes(), &noticed))
+            context.records.transact(|it| it.put(LOSSES_OF_REPLICAS, name.as_bytes(), &noticed))
         })
         .await
     }
@@ -283,11 +278,11 @@ impl Generations {
         first: DiskGeneration,
     ) -> Result<(), JobError> {
         let keep = self.context.records.run(move |records| {
-            match records.get(REPLICAS_TABLE, name.as_bytes())? {
+            match records.get(REPLICA_DISKS, name.as_bytes())? {
                 Some(_) => Ok(()),
                 None => {
                     let heard = Heard::now(records, first)?;
-                    records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&heard)?)
+                    records.put(REPLICA_DISKS, name.as_bytes(), &serde_json::to_vec(&heard)?)
                 }
             }
         });
@@ -304,7 +299,7 @@ impl Generations {
     ) -> Result<Memory, JobError> {
         let copies = self.context.settings.copies;
         let swap = self.context.records.run(move |records| {
-            let held = records.get(REPLICAS_TABLE, name.as_bytes())?;
+            let held = records.get(REPLICA_DISKS, name.as_bytes())?;
             let held: Option<Heard> = held.and_then(|json| serde_json::from_slice(&json).ok());
             let (after_loss, others_dropped) =
                 held.map_or((None, 0), |it| (it.after_loss, it.others_dropped));
@@ -313,7 +308,7 @@ impl Generations {
                 if lacks_records { Heard { after_loss, others_dropped, ..it } } else { it }
             });
             if new.is_some() && new != held {
-                records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&new)?)?;
+                records.put(REPLICA_DISKS, name.as_bytes(), &serde_json::to_vec(&new)?)?;
             }
             let has_lost = match after_loss {
                 Some(serial) => Losses::has_lost_records_since(records, serial)?,
@@ -342,7 +337,7 @@ impl Heard {
 /// Notes with each replica how many others have been taken off the list since the last start.
 fn count_dropped(records: &mut Database, settings: &Settings) -> io::Result<()> {
     let mut all = Vec::<(String, Heard)>::new();
-    records.each(REPLICAS_TABLE, |name, json| {
+    records.each(REPLICA_DISKS, |name, json| {
         all.extend(
             serde_json::from_slice(json).ok().map(|it| (String::from_utf8_lossy(name).into(), it)),
         )
@@ -352,7 +347,7 @@ fn count_dropped(records: &mut Database, settings: &Settings) -> io::Result<()> 
     for entry @ (name, heard) in all.iter().filter(|_| dropped > 0) {
         let others_dropped = heard.others_dropped + dropped - usize::from(is_news(entry));
         let heard = Heard { others_dropped, is_dropped: !settings.is_replica(name), ..*heard };
-        records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&heard)?)?;
+        records.put(REPLICA_DISKS, name.as_bytes(), &serde_json::to_vec(&heard)?)?;
     }
     Ok(())
 }
@@ -364,7 +359,7 @@ fn is_of_later_disk(records: &mut Database, held: Held) -> io::Result<bool> {
 }
 
 fn number(records: &mut Database, key: &[u8]) -> io::Result<Option<u64>> {
-    Ok(records.get(RUNS_TABLE, key)?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes))
+    Ok(records.get(OWN_RUNS, key)?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes))
 }
 
 /// A room in which the replica has a user, and we have none, may have gone on without us. So it

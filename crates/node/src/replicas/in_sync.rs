@@ -9,13 +9,11 @@ use roomstate_event::ServerName;
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::replicas::in_sync::{Absence, Certainty, InSync};
+use roomstate_store::tables::FENCED_REPLICA;
 use serde::{Deserialize, Serialize};
 
 use crate::JobError;
 use crate::rooms::Context;
-
-/// The replica that is fenced off, in one row.
-const TABLE: &str = "fenced replica";
 
 /// An [`InSync`] that acts only on what is durable.
 pub(super) struct StoredInSync {
@@ -42,7 +40,7 @@ pub(super) struct SenderQuery {
 impl StoredInSync {
     pub fn load(context: Arc<Context>) -> Self {
         let (settings, names) = (&context.settings, context.settings.replica_names());
-        let json = context.records.transact(|it| it.get(TABLE, b"")).ok().flatten();
+        let json = context.records.transact(|it| it.get(FENCED_REPLICA, b"")).ok().flatten();
         let row = json.and_then(|json| serde_json::from_slice::<Row>(&json).ok());
         let stored = row.as_ref().map(|it| it.absence.clone());
         let silence = Duration::from_millis(settings.limits.replica_silence_ms);
@@ -69,8 +67,8 @@ impl StoredInSync {
                 wanted.clone().map(|absence| Row { absence, among: among.into_iter().collect() });
             let store = move || {
                 context.records.transact(|records| match &row {
-                    Some(row) => records.put(TABLE, b"", &serde_json::to_vec(row)?),
-                    None => records.delete(TABLE, b""),
+                    Some(row) => records.put(FENCED_REPLICA, b"", &serde_json::to_vec(row)?),
+                    None => records.delete(FENCED_REPLICA, b""),
                 })?;
                 match &wanted {
                     Some(Absence { replica, stage }) => {

@@ -14,6 +14,7 @@ use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, base64};
 use roomstate_federation::{ClientError, KeyDocument, MatrixError, Signed};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::copied::{self, Row};
+use roomstate_store::tables::Holds;
 use roomstate_store::{Database, HandBack};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -294,8 +295,7 @@ async fn merge(
     };
     let (changed, hand_back) = replicas.0.context.records.run(merge).await?;
     // The earlier version may have had words that are redacted now, or will be.
-    let with_words = [copied::INVITES, copied::JOINS, copied::OWED_DECLINES, copied::PLANS];
-    if changed.iter().any(|row| with_words.contains(&&*row.table)) {
+    if changed.iter().filter_map(Row::table).any(|it| it.holds() == Holds::Content) {
         replicas.scrub_records_soon();
     }
     if changed.iter().any(roomstate_store::rejoins::is_one) {

@@ -9,12 +9,11 @@ use roomstate_event::{RoomId, ServerName};
 use roomstate_protocol::hearing::Facts;
 use roomstate_protocol::sync::idle_rooms::IdleRoom;
 use roomstate_store::FileStamp;
+use roomstate_store::tables::IDLE_ROOMS;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::JobError;
-
-const TABLE: &str = "idle rooms";
 
 /// A room with more key documents than this is loaded at each start.
 const MAX_BYTES: usize = 128 << 10;
@@ -62,7 +61,7 @@ impl IdleNote {
                 notes.insert(room_id, (note, keys));
             }
         };
-        context.records.transact(|records| records.each(TABLE, read))?;
+        context.records.transact(|records| records.each(IDLE_ROOMS, read))?;
         Ok(notes)
     }
 
@@ -76,12 +75,12 @@ impl IdleNote {
             && let Ok(json) = serde_json::to_vec(&Row { stamp, witnesses, facts, note: self, keys })
             && json.len() <= MAX_BYTES
         {
-            context.records.put_soon(TABLE, room_id.as_bytes(), &json);
+            context.records.put_soon(IDLE_ROOMS, room_id.as_bytes(), &json);
         }
     }
 
     /// Deletes a room's row. It blocks.
     pub(super) fn forget(context: &Context, room_id: &RoomId) -> Result<(), JobError> {
-        context.records.transact(|records| records.delete(TABLE, room_id.as_bytes()))
+        context.records.transact(|records| records.delete(IDLE_ROOMS, room_id.as_bytes()))
     }
 }

@@ -8,12 +8,12 @@ use std::io;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_protocol::residents::Residents;
 use roomstate_store::Database;
+use roomstate_store::tables::KNOWN_RESIDENTS;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use crate::{JobError, Records};
 
-const TABLE: &str = "known residents";
 const MAX_CHOSEN: usize = 16;
 
 /// The other servers that have held one room.
@@ -41,7 +41,7 @@ impl KnownResidents {
         room_id: &RoomId,
         change: impl FnOnce(&mut Self),
     ) -> io::Result<Self> {
-        let stored = records.get(TABLE, room_id.as_bytes())?.unwrap_or_default();
+        let stored = records.get(KNOWN_RESIDENTS, room_id.as_bytes())?.unwrap_or_default();
         let mut known: Self = serde_json::from_slice(&stored).unwrap_or_default();
         let before = known.clone();
         change(&mut known);
@@ -52,12 +52,7 @@ impl KnownResidents {
     }
 
     pub fn store(&self, records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-        records.put(TABLE, room_id.as_bytes(), &serde_json::to_vec(self)?)
-    }
-
-    /// Deletes a room's lists. It blocks.
-    pub fn forget(records: &Records, room_id: &RoomId) -> Result<(), JobError> {
-        records.transact(|records| records.delete(TABLE, room_id.as_bytes()))
+        records.put(KNOWN_RESIDENTS, room_id.as_bytes(), &serde_json::to_vec(self)?)
     }
 
     pub fn add_chosen(&mut self, name: ServerName) {
@@ -89,7 +84,7 @@ pub(super) fn read(context: &Context, room_id: &RoomId) -> Result<Residents, Job
 pub(super) fn note_all(context: &Context) -> Result<(), JobError> {
     let mut rooms = Vec::new();
     let list = |id: &[u8], _: &[u8]| rooms.push(RoomId::from(&*String::from_utf8_lossy(id)));
-    context.records.transact(|it| it.each(TABLE, list))?;
+    context.records.transact(|it| it.each(KNOWN_RESIDENTS, list))?;
     rooms.retain(|it| context.folder.residents_note(it).is_none());
     rooms.iter().try_for_each(|it| read(context, it).map(drop))
 }

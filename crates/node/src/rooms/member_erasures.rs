@@ -8,14 +8,13 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::{Hash, Reach, is_kept_whole};
+use roomstate_room::{Reach, is_kept_whole};
 use roomstate_store::Database;
+use roomstate_store::tables::{MEMBER_ERASURES, TAG_BYTES, room_tag};
 
 use super::LiveRoom;
 use crate::JobError;
 
-const TABLE: &str = "member erasures";
-const TAG_BYTES: usize = 16;
 /// For more events than this, all of a room's rows are read in one pass.
 const MOST_LOOKED_UP: usize = 256;
 /// Stands for the target's server in a moderator's redaction, which holds for any.
@@ -28,7 +27,11 @@ pub(crate) fn note(
     target: &EventId,
     origin: &str,
 ) -> io::Result<()> {
-    records.put(TABLE, &key(redaction.room_id(), target, origin), redaction.id().as_bytes())
+    records.put(
+        MEMBER_ERASURES,
+        &key(redaction.room_id(), target, origin),
+        redaction.id().as_bytes(),
+    )
 }
 
 /// Whether a room has any.
@@ -48,7 +51,7 @@ pub(crate) fn is_noted(
     target: &EventId,
     origin: &str,
 ) -> io::Result<bool> {
-    Ok(records.get(TABLE, &key(room_id, target, origin))?.is_some())
+    Ok(records.get(MEMBER_ERASURES, &key(room_id, target, origin))?.is_some())
 }
 
 /// By its target, each of them that reaches one of a room's events, even if that is kept whole.
@@ -71,7 +74,9 @@ pub(crate) fn redactions_of(
 
 fn redaction_of(records: &mut Database, event: &Pdu) -> io::Result<Option<EventId>> {
     for origin in [ANY_ORIGIN, event.origin()] {
-        if let Some(row) = records.get(TABLE, &key(event.room_id(), &event.id(), origin))? {
+        if let Some(row) =
+            records.get(MEMBER_ERASURES, &key(event.room_id(), &event.id(), origin))?
+        {
             return Ok(Some(EventId::from_bytes(row.try_into().unwrap_or_default())));
         }
     }
@@ -101,23 +106,20 @@ pub(crate) fn hand_to(room: &mut LiveRoom) -> Result<(), JobError> {
 }
 
 /// Deletes those of a room.
-pub fn forget(records: &mut Database, room_id: &str) -> io::Result<()> {
-    rows(records, room_id)?.iter().try_for_each(|(key, _)| records.delete(TABLE, key))
+pub(crate) fn forget(records: &mut Database, room_id: &str) -> io::Result<()> {
+    rows(records, room_id)?.iter().try_for_each(|(key, _)| records.delete(MEMBER_ERASURES, key))
 }
 
 fn rows(records: &mut Database, room_id: &str) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-    let (first, mut rows) = (tag(room_id), Vec::new());
+    let (first, mut rows) = (room_tag(room_id), Vec::new());
     // No server's name begins with such a byte.
     let end = [&first[..], &[u8::MAX; size_of::<EventId>() + 1]].concat();
-    records
-        .each_in(TABLE, &first[..]..&end[..], |key, value| rows.push((key.into(), value.into())))?;
+    records.each_in(MEMBER_ERASURES, &first[..]..&end[..], |key, value| {
+        rows.push((key.into(), value.into()))
+    })?;
     Ok(rows)
 }
 
 fn key(room_id: &str, target: &EventId, origin: &str) -> Vec<u8> {
-    [&tag(room_id)[..], target.as_bytes(), origin.as_bytes()].concat()
-}
-
-fn tag(room_id: &str) -> Vec<u8> {
-    Hash::of(&[room_id.as_bytes()]).0[..TAG_BYTES].into()
+    [&room_tag(room_id)[..], target.as_bytes(), origin.as_bytes()].concat()
 }

@@ -50,7 +50,7 @@ pub use roomstate_protocol::admission::Source;
 pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
-use roomstate_store::{Loss, RoomFiles};
+use roomstate_store::{Loss, RoomFiles, tables};
 use tokio::sync::{Notify, mpsc, watch};
 
 pub(crate) use self::banned::banned_users;
@@ -260,10 +260,8 @@ impl Rooms {
             room.iter().for_each(|it| drop(self.insert(it.create().clone(), standing, None)));
             return Ok(false);
         }
-        KnownResidents::forget(records, room_id)?;
+        records.transact(|it| tables::forget_holding(it, room_id))?;
         self.context.hearings.forget(room_id);
-        records.transact(|it| crate::rooms::unread_events::forget(it, room_id))?;
-        own_events::forget_own_events(&self.context, room_id)?;
         partial_rooms.remove(room_id).map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = room_id.as_str(), "deleted a room");
         Ok(true)

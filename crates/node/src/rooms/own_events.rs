@@ -6,30 +6,22 @@
 use roomstate_event::{Keys, Pdu, RoomId, SigningKey, json};
 use roomstate_federation::now_ms;
 use roomstate_store::Cause;
+use roomstate_store::tables::OWN_EVENTS_SINCE;
 
 use super::Context;
 use crate::JobError;
 
-/// By room, the time until which our events prove nothing. They were made before the room was held
-/// here, or by a member, which stores them elsewhere, or their loss has been named already.
-const TABLE: &str = "own events since";
-
 /// Begins to expect that a room holds what we make, unless it is expected already. It blocks.
 pub(super) fn expect_own_events(context: &Context, room_id: &RoomId) -> Result<(), JobError> {
-    context.records.transact(|records| match records.get(TABLE, room_id.as_bytes())? {
+    context.records.transact(|records| match records.get(OWN_EVENTS_SINCE, room_id.as_bytes())? {
         Some(_) => Ok(()),
-        None => records.put(TABLE, room_id.as_bytes(), &now_ms().to_be_bytes()),
+        None => records.put(OWN_EVENTS_SINCE, room_id.as_bytes(), &now_ms().to_be_bytes()),
     })
 }
 
 /// Says that a room may lack whatever we have made so far. That is durable with the next transaction.
 pub(crate) fn excuse_own_events(context: &Context, room_id: &RoomId) {
-    context.records.put_soon(TABLE, room_id.as_bytes(), &now_ms().to_be_bytes());
-}
-
-/// Deletes a room's row. It blocks.
-pub(super) fn forget_own_events(context: &Context, room_id: &RoomId) -> Result<(), JobError> {
-    context.records.transact(|records| records.delete(TABLE, room_id.as_bytes()))
+    context.records.put_soon(OWN_EVENTS_SINCE, room_id.as_bytes(), &now_ms().to_be_bytes());
 }
 
 /// Names a loss if an event that the room lacks, and that `sender` brings, shows one. The loss is
@@ -43,7 +35,8 @@ pub(super) fn note_if_lost(context: &Context, event: &Pdu, sender: &str) -> Resu
     {
         return Ok(());
     }
-    let row = context.records.transact(|records| records.get(TABLE, room_id.as_bytes()))?;
+    let row =
+        context.records.transact(|records| records.get(OWN_EVENTS_SINCE, room_id.as_bytes()))?;
     let since_ms = row.and_then(|it| it.try_into().ok()).map_or(i64::MAX, i64::from_be_bytes);
     if event.origin_server_ts() > since_ms && was_stored_here(event, context.keys.own_key()) {
         let detail = format!("{sender} has brought back an event that this server had made");

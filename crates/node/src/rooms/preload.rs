@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use roomstate_event::{RoomId, ServerName};
 use roomstate_room::{Position, Room};
+use roomstate_store::tables::FRESH_IMPORT;
 use roomstate_store::{Database, Store, list_event_ids};
 
 use super::{KnownResidents, can_start_room};
@@ -28,7 +29,7 @@ pub fn preload(
         store.records.transact(|records| keys::pin_imported(records, keys.into()))?;
         super::redactions::keep_imported_erasures(&mut room)?;
         super::live::door::note_unmet_servers_in(room.log_mut())?;
-        room.log_mut().put(super::live::FRESH_IMPORT_TABLE, b"", b"")?;
+        room.log_mut().put(FRESH_IMPORT, b"", b"")?;
         list_event_ids(&mut room)?;
         Ok((create, room.into_log()))
     })

@@ -5,15 +5,10 @@ use std::collections::HashMap;
 use roomstate_event::EventId;
 use roomstate_room::{Membership, Position, Reach, Room};
 use roomstate_store::Database;
+use roomstate_store::tables::{LIMITS_OF_REDACTIONS, ORDER_BEFORE_WITHDRAWALS, WAITING_REDACTIONS};
 
 use crate::JobError;
 
-/// By redaction, how far it had reached before a withdrawal.
-const TABLE: &str = "limits of redactions";
-/// By waiting redaction, the target that it hides, and then the only server whose events it reaches, if any.
-pub(super) const HIDING_TABLE: &str = "waiting redactions";
-/// By ID, numbers that say in which order some events had come before a withdrawal.
-const ORDER_TABLE: &str = "order before withdrawals";
 /// The value for a redaction that was judged by a forged entry.
 const VOID: &[u8] = b"void";
 
@@ -22,15 +17,15 @@ const VOID: &[u8] = b"void";
 pub(super) fn keep_limits(room: &mut Room<Database>) -> Result<(), JobError> {
     // The right to hide may have come from an assumed state.
     let mut hiding = Vec::new();
-    room.log_mut().each(HIDING_TABLE, |id, _| hiding.push(id.to_vec()))?;
-    hiding.iter().try_for_each(|id| room.log_mut().delete(HIDING_TABLE, id))?;
+    room.log_mut().each(WAITING_REDACTIONS, |id, _| hiding.push(id.to_vec()))?;
+    hiding.iter().try_for_each(|id| room.log_mut().delete(WAITING_REDACTIONS, id))?;
     for position in room.ignored_redactions(&mut 0).into_iter().chain(room.provisional_redactions())
     {
         let id = room.id_at(position);
         if let (Some(reach), Some(_)) = (room.reach_at(position)?, room.target_at(position)?)
-            && room.log_mut().get(TABLE, id.as_bytes())?.as_deref() != Some(VOID)
+            && room.log_mut().get(LIMITS_OF_REDACTIONS, id.as_bytes())?.as_deref() != Some(VOID)
         {
-            room.log_mut().put(TABLE, id.as_bytes(), &[reach as u8])?;
+            room.log_mut().put(LIMITS_OF_REDACTIONS, id.as_bytes(), &[reach as u8])?;
         }
     }
     keep_order(room)
@@ -48,7 +43,7 @@ fn keep_order(room: &mut Room<Database>) -> Result<(), JobError> {
     let since = obeyed.first().into_iter().flat_map(|first| first.until(room.end()));
     let new = since.filter(matters).map(|it| room.id_at(it)).filter(|id| !known.contains_key(id));
     for (id, number) in Vec::from_iter(new.zip(known.len() as u64..)) {
-        room.log_mut().put(ORDER_TABLE, id.as_bytes(), &number.to_be_bytes())?;
+        room.log_mut().put(ORDER_BEFORE_WITHDRAWALS, id.as_bytes(), &number.to_be_bytes())?;
     }
     Ok(())
 }
@@ -56,7 +51,7 @@ fn keep_order(room: &mut Room<Database>) -> Result<(), JobError> {
 /// That order.
 pub(super) fn earlier_order(room: &mut Room<Database>) -> Result<HashMap<EventId, u64>, JobError> {
     let mut order = HashMap::new();
-    room.log_mut().each(ORDER_TABLE, |id, number| {
+    room.log_mut().each(ORDER_BEFORE_WITHDRAWALS, |id, number| {
         if let (Ok(id), Ok(number)) = (id.try_into(), number.try_into()) {
             order.insert(EventId::from_bytes(id), u64::from_be_bytes(number));
         }
@@ -66,7 +61,7 @@ pub(super) fn earlier_order(room: &mut Room<Database>) -> Result<HashMap<EventId
 
 /// Says that a redaction's judgement must not outlast a withdrawal.
 pub(super) fn void_limit(room: &mut Room<Database>, redaction: &EventId) -> Result<(), JobError> {
-    Ok(room.log_mut().put(TABLE, redaction.as_bytes(), VOID)?)
+    Ok(room.log_mut().put(LIMITS_OF_REDACTIONS, redaction.as_bytes(), VOID)?)
 }
 
 /// How far a new judgement may reach, if there was one before a withdrawal.
@@ -74,6 +69,6 @@ pub(super) fn earlier_limit(
     room: &mut Room<Database>,
     redaction: &EventId,
 ) -> Result<Option<Reach>, JobError> {
-    let row = room.log_mut().get(TABLE, redaction.as_bytes())?.unwrap_or_default();
+    let row = room.log_mut().get(LIMITS_OF_REDACTIONS, redaction.as_bytes())?.unwrap_or_default();
     Ok([Reach::Nobody, Reach::OwnServer, Reach::Anybody].into_iter().find(|it| row == [*it as u8]))
 }

@@ -16,6 +16,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, json, server_of};
 use roomstate_room::{MAX_EARLIER_LEVELS, Membership, Position, Reach, Room, StateId};
+use roomstate_store::tables::TRANSACTION_EVENTS;
 use roomstate_store::{Database, transactions};
 
 use super::levels::{Indexed, Levels, cited_reach, creators};
@@ -185,7 +186,7 @@ pub(crate) fn keep_old_transaction(room: &mut LiveRoom, redaction: &Pdu) -> Resu
         && hash.len() == HASH_CHARACTERS
         && target.required_signers().any(|it| it == target.origin())
     {
-        room.log_mut().put(transactions::TABLE, target.id().as_bytes(), hash.as_bytes())?;
+        room.log_mut().put(TRANSACTION_EVENTS, target.id().as_bytes(), hash.as_bytes())?;
     }
     Ok(())
 }

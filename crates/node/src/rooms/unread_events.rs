@@ -8,12 +8,11 @@ use std::io;
 
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_store::Database;
+use roomstate_store::tables::UNREADABLE_ROOM_EVENTS;
 
 use crate::JobError;
 use crate::records::Records;
 
-/// By room and sender, a list of [`Ids`], the newest last.
-const TABLE: &str = "unreadable room events";
 /// How many events are kept for one sender. Older ones come as ancestors of the newer ones.
 const MAX_KEPT: usize = 256;
 
@@ -56,7 +55,9 @@ pub fn ids(
 
 /// Deletes all that is noted for a room.
 pub fn forget(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-    senders(records, room_id)?.iter().try_for_each(|it| records.delete(TABLE, &key(room_id, it)))
+    senders(records, room_id)?
+        .iter()
+        .try_for_each(|it| records.delete(UNREADABLE_ROOM_EVENTS, &key(room_id, it)))
 }
 
 /// `None` if it is malformed under every version.
@@ -90,7 +91,7 @@ fn add(
             return Ok(false);
         }
     }
-    records.put(TABLE, &key, &serde_json::to_vec(newest)?).map(|()| true)
+    records.put(UNREADABLE_ROOM_EVENTS, &key, &serde_json::to_vec(newest)?).map(|()| true)
 }
 
 /// Visits each sender's name and row.
@@ -101,11 +102,13 @@ fn each(
 ) -> io::Result<()> {
     let first = key(room_id, "");
     let end = [&first[..], &[u8::MAX]].concat();
-    records.each_in(TABLE, &first[..]..&end[..], |key, row| visit(&key[first.len()..], row))
+    records.each_in(UNREADABLE_ROOM_EVENTS, &first[..]..&end[..], |key, row| {
+        visit(&key[first.len()..], row)
+    })
 }
 
 fn read(records: &mut Database, key: &[u8]) -> io::Result<Vec<Ids>> {
-    let row = records.get(TABLE, key)?;
+    let row = records.get(UNREADABLE_ROOM_EVENTS, key)?;
     Ok(row.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use roomstate_certificate::Conviction;
 use roomstate_event::ServerName;
 use roomstate_store::Database;
-use roomstate_store::copied::{self, CONVICTIONS, FRAUD_PROOFS};
+use roomstate_store::copied;
+use roomstate_store::tables::{CONVICTIONS, FRAUD_PROOFS};
 use tokio::sync::watch;
 
 use crate::JobError;

@@ -17,6 +17,7 @@ use roomstate_federation::MatrixError;
 use roomstate_node::errors;
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, Stage};
 use roomstate_store::copied;
+use roomstate_store::tables;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -174,7 +175,7 @@ pub(super) async fn forget_join(
 ) -> Result<Json<serde_json::Value>, MatrixError> {
     let forgotten = server.joins.forget(&room_id).await;
     // An earlier request may have been refused for want of a copy.
-    let was_stored = move |it: &mut _| copied::is_deleted(it, copied::JOINS, room_id.as_bytes());
+    let was_stored = move |it: &mut _| copied::is_deleted(it, tables::JOINS, room_id.as_bytes());
     if server.records().run(was_stored).await? {
         super::copy_decision(&server, None).await?;
     }

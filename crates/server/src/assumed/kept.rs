@@ -9,11 +9,9 @@ use roomstate_federation::{MatrixError, now_ms};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::assumed::{self, Source, Subject};
 use roomstate_store::Database;
-use roomstate_store::copied::{self, ASSUMPTIONS};
+use roomstate_store::copied;
+use roomstate_store::tables::ASSUMPTIONS;
 use serde::{Deserialize, Serialize};
-
-/// In the room's file, beside its log. `server.db` has the same rows, for the replicas to copy.
-const TABLE: &str = "assumptions";
 
 /// A room's assumptions. They are read from its file at the start, or when they are first needed.
 #[derive(Default)]
@@ -65,7 +63,7 @@ pub(super) fn withdraw(room: &mut LiveRoom, subject: Subject) -> Result<(), JobE
     let withdrawal = Withdrawal { withdrawn_at_ms: time_of_change(room, subject)? };
     let json = serde_json::to_vec(&withdrawal).map_err(MatrixError::internal)?;
     room.context.records.transact(|records| copied::delete(records, ASSUMPTIONS, &key))?;
-    Ok(room.log_mut().put(TABLE, &name_of(subject), &json)?)
+    Ok(room.log_mut().put(ASSUMPTIONS, &name_of(subject), &json)?)
 }
 
 /// The time now, but later than the subject's last change even if the clock has gone back.
@@ -74,7 +72,7 @@ fn time_of_change(room: &mut LiveRoom, subject: Subject) -> io::Result<i64> {
     let key = copied_key(room.room_id(), &name);
     let copy =
         room.context.records.transact(|it| it.get(ASSUMPTIONS, &key)).map_err(io::Error::other)?;
-    let rows = [room.log_mut().get(TABLE, &name)?, copy].into_iter().flatten();
+    let rows = [room.log_mut().get(ASSUMPTIONS, &name)?, copy].into_iter().flatten();
     Ok(rows.filter_map(|json| changed_at_ms(&json)).map(|last| last + 1).fold(now_ms(), i64::max))
 }
 
@@ -98,7 +96,7 @@ pub(super) fn keep(
         (name_of(subject), serde_json::to_vec(&stored).map_err(MatrixError::internal)?);
     let key = copied_key(room.room_id(), &name);
     room.context.records.transact(|records| copied::put(records, ASSUMPTIONS, &key, &json))?;
-    room.log_mut().put(TABLE, &name, &json)?;
+    room.log_mut().put(ASSUMPTIONS, &name, &json)?;
     *room.slot::<Option<Kept>>().0 = None;
     Ok(())
 }
@@ -106,15 +104,7 @@ pub(super) fn keep(
 /// Has the row of this name in `server.db` count, whatever the room's own file has.
 pub(super) fn prefer_copied_row(room: &mut LiveRoom, name: &[u8]) -> Result<(), JobError> {
     *room.slot::<Option<Kept>>().0 = None;
-    Ok(room.log_mut().delete(TABLE, name)?)
-}
-
-/// Withdraws the assumptions of a room that has been deleted.
-pub(crate) fn forget(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-    let names = copied_rows(records, room_id)?.into_keys();
-    names
-        .into_iter()
-        .try_for_each(|name| copied::delete(records, ASSUMPTIONS, &copied_key(room_id, &name)))
+    Ok(room.log_mut().delete(ASSUMPTIONS, name)?)
 }
 
 /// A room's rows in `server.db`, by the names that they have in its own file.
@@ -145,7 +135,7 @@ impl Kept {
     /// earlier version.
     fn read(room: &mut LiveRoom) -> io::Result<Self> {
         let (mut kept, mut own) = (Self::default(), Vec::new());
-        room.log_mut().each(TABLE, |name, json| own.push((name.to_vec(), json.to_vec())))?;
+        room.log_mut().each(ASSUMPTIONS, |name, json| own.push((name.to_vec(), json.to_vec())))?;
         let complete = |records: &mut Database| {
             let mut rows = copied_rows(records, room.room_id())?;
             own.retain(|(name, json)| match rows.get(name) {

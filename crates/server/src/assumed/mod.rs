@@ -17,7 +17,6 @@ use roomstate_store::copied;
 pub(crate) use self::applying::{Listed, apply_now, keep_applying, list};
 pub(crate) use self::copying::copy_events;
 use self::fetch::Holder;
-pub(crate) use self::kept::forget;
 use self::kept::{Claim, with_kept};
 
 /// What the operator says should be assumed.

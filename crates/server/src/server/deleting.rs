@@ -5,9 +5,8 @@ use std::sync::Arc;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::join::JoinError;
-use roomstate_node::rooms::{imported_redactions, member_erasures};
 use roomstate_node::{JobError, errors};
-use roomstate_store::Database;
+use roomstate_store::{Database, tables};
 
 use super::Server;
 
@@ -72,9 +71,7 @@ impl Server {
             server.matrix.forget(&room_id);
             server.users.get().inspect(|users| users.note_deleted(&room_id));
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
-            server.records().transact(|records| crate::assumed::forget(records, &room_id))?;
-            server.records().transact(|records| member_erasures::forget(records, &room_id))?;
-            server.records().transact(|it| imported_redactions::forget_marks(it, &room_id))?;
+            server.records().transact(|records| tables::forget_room(records, &room_id))?;
             if !server.records().transact(Database::scrub)? {
                 server.replicas.scrub_records_soon();
             }

@@ -7,17 +7,17 @@ use std::sync::atomic::Ordering;
 use roomstate_event::{RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 
-use super::{CREATE_TABLE, RoomFiles};
+use super::RoomFiles;
 use crate::commit_count::CommitCount;
-use crate::copied::{DELETED_ROOMS, JOINS, ROOM_MARKS};
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::losses::has_lost_everywhere;
-use crate::marks::{self, MARKING_TABLE, Marks, room_id_in};
+use crate::marks::{self, Marks, room_id_in};
 use crate::repair::REPLACEMENTS;
+use crate::tables::{
+    CREATE_EVENTS, DELETED_ROOMS, JOINS, LAST_MARKING, ROOM_MARKS, UNFINISHED_REMOVALS,
+};
 use crate::{Database, Folder, Loss, Remains, rejoins};
 
-/// The rooms whose files have yet to go, so that a crash leaves none behind.
-const REMOVALS_TABLE: &str = "unfinished removals";
 /// Earlier versions said so in the row of the deletion.
 const FILES_REMAIN: &[u8] = b"files remain";
 
@@ -52,7 +52,7 @@ impl RoomFiles {
     pub fn delete_if_ended(&self, room_id: &RoomId) -> io::Result<bool> {
         let mut in_file = Vec::new();
         Remains::read(&self.folder.room_file(room_id))?.each_row(|table, key, _| {
-            in_file.extend(marks::parse(key).filter(|_| table == ROOM_MARKS));
+            in_file.extend(marks::parse(key).filter(|_| table == ROOM_MARKS.name()));
             Ok(())
         })?;
         let is_deleted = self.records.transact(|records| {
@@ -121,7 +121,7 @@ impl RoomFiles {
     ) -> io::Result<()> {
         let newest = self.losses.all().into_iter().rfind(Loss::is_of_server);
         self.records.transact(|records| {
-            let stored = records.get(MARKING_TABLE, b"")?.unwrap_or_default();
+            let stored = records.get(LAST_MARKING, b"")?.unwrap_or_default();
             let last: Marking = serde_json::from_slice(&stored).unwrap_or_default();
             let loss_ms = newest.map(|it| it.noticed_ms).or(last.loss_ms);
             let renews = stored.is_empty()
@@ -138,7 +138,7 @@ impl RoomFiles {
             }
             self.is_marking.store(true, Ordering::Release);
             let marking = serde_json::to_vec(&Marking { replicas, loss_ms })?;
-            if renews { records.put(MARKING_TABLE, b"", &marking) } else { Ok(()) }
+            if renews { records.put(LAST_MARKING, b"", &marking) } else { Ok(()) }
         })
     }
 
@@ -178,7 +178,7 @@ impl RoomFiles {
                 records.put(DELETED_ROOMS, room_id.as_bytes(), b"")?;
                 unlist(records, &room_id)?;
             }
-            records.each(REMOVALS_TABLE, |key, _| rooms.push(room_id_in(key))).map(|()| rooms)
+            records.each(UNFINISHED_REMOVALS, |key, _| rooms.push(room_id_in(key))).map(|()| rooms)
         })?;
         unfinished.iter().try_for_each(|room_id| self.remove_files(room_id))?;
         self.records.transact(|records| {
@@ -206,26 +206,26 @@ impl RoomFiles {
         self.folder.damaged_copies_of(&file).iter().try_for_each(|copy| remove_if_there(copy))?;
         sync_folder_of(&file)?;
         self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
-        self.records.transact(|records| records.delete(REMOVALS_TABLE, room_id.as_bytes()))
+        self.records.transact(|records| records.delete(UNFINISHED_REMOVALS, room_id.as_bytes()))
     }
 }
 
 /// Brings the marks of a `server.db` that is being opened in line with its age. The caller commits.
 pub(crate) fn prepare_marks(records: &mut Database) -> io::Result<()> {
-    let has_had_marks = records.get(MARKING_TABLE, b"")?.is_some();
+    let has_had_marks = records.get(LAST_MARKING, b"")?.is_some();
     if has_lost_everywhere(records)? {
         marks::doubt_deletions(records)?;
     } else if !has_had_marks {
         let held = RoomFiles::listed_in(records)?;
         marks::give_first(records, held)?;
     }
-    if has_had_marks { Ok(()) } else { records.put(MARKING_TABLE, b"", b"") }
+    if has_had_marks { Ok(()) } else { records.put(LAST_MARKING, b"", b"") }
 }
 
 /// A salvaged row may be older than its room's file, which must not be deleted on its word. Such a
 /// deletion was undone since, or never acknowledged, or comes back from a replica.
 pub(crate) fn forget_open_deletions(folder: &Folder, rescued: &mut Database) -> io::Result<()> {
-    for table in [DELETED_ROOMS, REMOVALS_TABLE] {
+    for table in [DELETED_ROOMS, UNFINISHED_REMOVALS] {
         let mut rooms = Vec::new();
         rescued.each(table, |key, _| rooms.push(room_id_in(key)))?;
         rooms.retain(|room_id| folder.room_file(room_id).exists());
@@ -235,6 +235,6 @@ pub(crate) fn forget_open_deletions(folder: &Folder, rescued: &mut Database) -> 
 }
 
 fn unlist(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-    records.delete(CREATE_TABLE, room_id.as_bytes())?;
-    records.put(REMOVALS_TABLE, room_id.as_bytes(), b"")
+    records.delete(CREATE_EVENTS, room_id.as_bytes())?;
+    records.put(UNFINISHED_REMOVALS, room_id.as_bytes(), b"")
 }

@@ -20,14 +20,8 @@ use crate::files::{remove_database, remove_if_there, sync_folder_of};
 use crate::journal::Journal;
 use crate::marks::room_id_in;
 use crate::repair::{cause_of, open_undamaged, repair, rescue_events, room_in};
+use crate::tables::{CREATE_EVENTS, EARLY_ROOMS};
 use crate::{Cause, Database, Folder, Loss, Losses, Records, is_damage, list_event_ids};
-
-/// Create events, by room ID. They are kept both in the server's records and in each room's file:
-/// a room whose file is lost is then still known and fetched again, and a room's file that was
-/// copied into the folder is picked up.
-const CREATE_TABLE: &str = "create";
-/// The rooms that the operator has brought since the replicas were last heard.
-const EARLY_TABLE: &str = "early rooms";
 
 /// A room's ID, and its create event if that can be read.
 type StoredCreate = (RoomId, Result<Pdu, EventError>);
@@ -79,7 +73,7 @@ impl RoomFiles {
     /// The IDs of the rooms that the server's records list.
     pub fn listed_in(records: &mut Database) -> io::Result<Vec<RoomId>> {
         let mut rooms = Vec::new();
-        records.each(CREATE_TABLE, |id, _| rooms.push(room_id_in(id)))?;
+        records.each(CREATE_EVENTS, |id, _| rooms.push(room_id_in(id)))?;
         Ok(rooms)
     }
 
@@ -110,20 +104,20 @@ impl RoomFiles {
 
     /// Notes that the operator has brought a room before the replicas could tell of their losses.
     pub fn note_early(&self, room_id: &RoomId) -> io::Result<()> {
-        self.records.transact(|it| it.put(EARLY_TABLE, room_id.as_bytes(), b""))
+        self.records.transact(|it| it.put(EARLY_ROOMS, room_id.as_bytes(), b""))
     }
 
     /// Passes a loss on to the rooms that were brought [early](Self::note_early), and forgets those.
     /// Without a loss it only forgets them.
     pub fn settle_early(&self, loss: Option<&Loss>) -> io::Result<()> {
         let mut early = Vec::new();
-        self.records.transact(|it| it.each(EARLY_TABLE, |id, _| early.push(id.to_vec())))?;
+        self.records.transact(|it| it.each(EARLY_ROOMS, |id, _| early.push(id.to_vec())))?;
         for id in early {
-            let is_listed = self.records.transact(|it| it.get(CREATE_TABLE, &id))?.is_some();
+            let is_listed = self.records.transact(|it| it.get(CREATE_EVENTS, &id))?.is_some();
             if let Some(loss) = loss.filter(|_| is_listed) {
                 self.losses.pass_on(loss, &room_id_in(&id))?;
             }
-            self.records.transact(|it| it.delete(EARLY_TABLE, &id))?;
+            self.records.transact(|it| it.delete(EARLY_ROOMS, &id))?;
         }
         Ok(())
     }
@@ -260,7 +254,7 @@ impl RoomFiles {
         }
         database.count_commits_in(count)?;
         database.defer_syncs()?;
-        if database.get(CREATE_TABLE, create.room_id().as_bytes())?.is_none() {
+        if database.get(CREATE_EVENTS, create.room_id().as_bytes())?.is_none() {
             store_create(&mut database, create)?;
         }
         self.copy_marks(&create.room_id().into(), &mut database)?;
@@ -309,12 +303,12 @@ impl RoomFiles {
 }
 
 fn store_create(database: &mut Database, create: &Pdu) -> io::Result<()> {
-    database.put(CREATE_TABLE, create.room_id().as_bytes(), create.to_json().as_bytes())
+    database.put(CREATE_EVENTS, create.room_id().as_bytes(), create.to_json().as_bytes())
 }
 
 fn stored_creates(database: &mut Database) -> io::Result<Vec<StoredCreate>> {
     let mut creates = Vec::new();
-    database.each(CREATE_TABLE, |room_id, json| {
+    database.each(CREATE_EVENTS, |room_id, json| {
         let create = RoomVersion::of_create_event(json).and_then(|it| Pdu::parse_stored(json, it));
         creates.push((room_id_in(room_id), create));
     })?;

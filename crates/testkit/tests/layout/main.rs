@@ -5,7 +5,6 @@
 
 mod links;
 mod modules;
-mod tables;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -5,21 +5,13 @@ use std::io;
 use std::ops::Range;
 
 use roomstate_event::{RoomId, json};
+use roomstate_node::tables::{STREAM_CLOCK, STREAM_MARKS, STREAM_ROOMS, STREAM_USERS, Table};
 use roomstate_store::Database;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::entry::Entry;
 use crate::mark::Mark;
-
-/// The [`Clock`].
-const CLOCK_TABLE: &str = "stream clock";
-/// Each room's latest mark, by room ID.
-const LATEST_MARKS_TABLE: &str = "stream rooms";
-/// The [rings](RINGS) of marks of each room, by room ID and slot. Each is `serial[8]`, big-endian, and its JSON.
-const MARKS_TABLE: &str = "stream marks";
-/// Each [`Entry`], by a JSON pair of user and room ID.
-const ENTRIES_TABLE: &str = "stream users";
 
 /// Each ring's slots, and every how manieth of a room's marks it takes. So older marks are kept ever more thinly.
 const RINGS: [(Range<u64>, u64); 4] =
@@ -48,20 +40,20 @@ pub(super) struct Stored {
 
 /// Reads the tables, and begins a run.
 pub(super) fn open(records: &mut Database) -> io::Result<Stored> {
-    let last: Option<Clock> = records.get(CLOCK_TABLE, b"now")?.and_then(|it| read(&it));
+    let last: Option<Clock> = records.get(STREAM_CLOCK, b"now")?.and_then(|it| read(&it));
     let mut runs: Vec<Clock> =
-        records.get(CLOCK_TABLE, b"runs")?.and_then(|it| read(&it)).unwrap_or_default();
+        records.get(STREAM_CLOCK, b"runs")?.and_then(|it| read(&it)).unwrap_or_default();
     let (mut marks, mut entries) = (Vec::new(), Vec::<(_, Entry)>::new());
-    records.each(LATEST_MARKS_TABLE, |room_id, mark| {
+    records.each(STREAM_ROOMS, |room_id, mark| {
         marks.extend(
             read(mark).map(|mark: Mark| (RoomId::from(&*String::from_utf8_lossy(room_id)), mark)),
         );
     })?;
-    records.each(ENTRIES_TABLE, |key, entry| entries.extend(read(key).zip(read(entry))))?;
+    records.each(STREAM_USERS, |key, entry| entries.extend(read(key).zip(read(entry))))?;
     let clock = Clock { serial: last.as_ref().map_or(0, |it| it.serial), run: rand::random() };
     runs.extend(last);
     runs.drain(..runs.len().saturating_sub(MAX_RUNS));
-    put(records, CLOCK_TABLE, b"runs", &runs)?;
+    put(records, STREAM_CLOCK, b"runs", &runs)?;
     put_clock(records, &clock)?;
     Ok(Stored { clock, runs, marks, entries })
 }
@@ -69,22 +61,22 @@ pub(super) fn open(records: &mut Database) -> io::Result<Stored> {
 /// Empties the tables. After damage they may have rows of different ages.
 pub(super) fn clear(records: &mut Database) -> io::Result<()> {
     let mut keys = Vec::new();
-    for table in [CLOCK_TABLE, LATEST_MARKS_TABLE, MARKS_TABLE] {
+    for table in [STREAM_CLOCK, STREAM_ROOMS, STREAM_MARKS] {
         records.each(table, |key, _| keys.push((table, key.to_vec())))?;
     }
-    keys.iter().try_for_each(|(table, key)| records.delete(table, key))?;
+    keys.iter().try_for_each(|(table, key)| records.delete(*table, key))?;
     let mut entries = Vec::<(_, Entry)>::new();
-    records.each(ENTRIES_TABLE, |key, entry| {
+    records.each(STREAM_USERS, |key, entry| {
         entries.extend(read(entry).map(|it| (key.to_vec(), it)))
     })?;
     for (key, Entry { has_acted, .. }) in entries {
-        put(records, ENTRIES_TABLE, &key, &Entry { has_acted, ..Entry::default() })?;
+        put(records, STREAM_USERS, &key, &Entry { has_acted, ..Entry::default() })?;
     }
     Ok(())
 }
 
 pub(super) fn put_clock(records: &mut Database, clock: &Clock) -> io::Result<()> {
-    put(records, CLOCK_TABLE, b"now", clock)
+    put(records, STREAM_CLOCK, b"now", clock)
 }
 
 /// Stores a room's latest mark, or deletes all of its marks.
@@ -94,16 +86,16 @@ pub(super) fn put_mark(
     mark: Option<&Mark>,
 ) -> io::Result<()> {
     let Some(mark) = mark else {
-        (0..SLOTS).try_for_each(|it| records.delete(MARKS_TABLE, &slot(room_id, it)))?;
-        return records.delete(LATEST_MARKS_TABLE, room_id.as_bytes());
+        (0..SLOTS).try_for_each(|it| records.delete(STREAM_MARKS, &slot(room_id, it)))?;
+        return records.delete(STREAM_ROOMS, room_id.as_bytes());
     };
     let json = serde_json::to_vec(mark)?;
     let row = [&mark.serial.to_be_bytes()[..], &json].concat();
     for (slots, stride) in RINGS.into_iter().filter(|it| mark.number.is_multiple_of(it.1)) {
         let index = slots.start + mark.number / stride % (slots.end - slots.start);
-        records.put(MARKS_TABLE, &slot(room_id, index), &row)?;
+        records.put(STREAM_MARKS, &slot(room_id, index), &row)?;
     }
-    records.put(LATEST_MARKS_TABLE, room_id.as_bytes(), &json)
+    records.put(STREAM_ROOMS, room_id.as_bytes(), &json)
 }
 
 /// A room's last mark at or before a serial, if that is still kept.
@@ -113,7 +105,7 @@ pub(super) fn mark_at(
     serial: u64,
 ) -> io::Result<Option<Mark>> {
     let (first, end, mut best) = (slot(room_id, 0), slot(room_id, SLOTS), Vec::new());
-    records.each_in(MARKS_TABLE, &first[..]..&end[..], |key, row| {
+    records.each_in(STREAM_MARKS, &first[..]..&end[..], |key, row| {
         let is_early = row.first_chunk().is_some_and(|it| u64::from_be_bytes(*it) <= serial);
         if key.len() == first.len() && is_early && *row > *best {
             best = row.into();
@@ -129,8 +121,8 @@ pub(super) fn put_entry(
 ) -> io::Result<()> {
     let key = serde_json::to_vec(key)?;
     match entry {
-        Some(entry) => put(records, ENTRIES_TABLE, &key, entry),
-        None => records.delete(ENTRIES_TABLE, &key),
+        Some(entry) => put(records, STREAM_USERS, &key, entry),
+        None => records.delete(STREAM_USERS, &key),
     }
 }
 
@@ -138,7 +130,7 @@ fn slot(room_id: &RoomId, slot: u64) -> Vec<u8> {
     [room_id.as_bytes(), &slot.to_be_bytes()].concat()
 }
 
-fn put(records: &mut Database, table: &str, key: &[u8], value: &impl Serialize) -> io::Result<()> {
+fn put(records: &mut Database, table: Table, key: &[u8], value: &impl Serialize) -> io::Result<()> {
     records.put(table, key, &serde_json::to_vec(value)?)
 }
 

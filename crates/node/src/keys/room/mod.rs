@@ -15,13 +15,11 @@ use roomstate_protocol::keys::{
     Appointment, MAX_SPARE_BYTES_IN_ALL, MissingKeys, NotarisedKeys, spare_limit,
 };
 use roomstate_store::Database;
+use roomstate_store::tables::{KEY_DOCUMENTS, KNOWN_KEYS};
 use sha2::{Digest, Sha256};
 
-use super::stored::DOCUMENTS_TABLE;
 use super::{KeyStore, MissingKey, Unverified, Verified};
 
-/// A room's key documents and appointments, in its own file, each under its hash.
-const TABLE: &str = "key documents";
 /// Each may be checked once for every other, since one may have appointed the signer of the next.
 const MAX_APPOINTMENTS_AT_ONCE: usize = 64;
 
@@ -339,15 +337,14 @@ impl RoomKeys {
     }
 
     fn has_unsaved_signer(&self, event: &Pdu) -> bool {
-        let is_unsaved =
-            |it: String| self.store.0.records.0.is_unsaved(DOCUMENTS_TABLE, it.as_bytes());
+        let is_unsaved = |it: String| self.store.0.records.0.is_unsaved(KNOWN_KEYS, it.as_bytes());
         !self.has_notaries() && rows_of_signers(event).any(is_unsaved)
     }
 
     /// Has the room's next commit wait for the event's keys in `server.db`.
     fn require_saved(&self, event: &Pdu) {
         for prefix in rows_of_signers(event).filter(|_| !self.has_notaries()) {
-            self.store.0.records.0.require(DOCUMENTS_TABLE, prefix.as_bytes());
+            self.store.0.records.0.require(KNOWN_KEYS, prefix.as_bytes());
         }
     }
 
@@ -378,7 +375,9 @@ impl RoomKeys {
     /// The documents in a room's file.
     pub fn saved_in(database: &mut Database) -> io::Result<Vec<String>> {
         let mut saved = Vec::new();
-        database.each(TABLE, |_, json| saved.push(String::from_utf8_lossy(json).into_owned()))?;
+        database.each(KEY_DOCUMENTS, |_, json| {
+            saved.push(String::from_utf8_lossy(json).into_owned())
+        })?;
         Ok(saved)
     }
 
@@ -545,7 +544,7 @@ pub fn save_documents(database: &mut Database, keys: &mut NotarisedKeys) -> io::
 fn put_documents(database: &mut Database, documents: &[String]) -> io::Result<()> {
     documents
         .iter()
-        .try_for_each(|json| database.put(TABLE, &Sha256::digest(json), json.as_bytes()))
+        .try_for_each(|json| database.put(KEY_DOCUMENTS, &Sha256::digest(json), json.as_bytes()))
 }
 
 /// How the names of the key documents of an event's signers begin.

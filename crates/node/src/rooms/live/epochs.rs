@@ -7,11 +7,11 @@ use std::io;
 
 use roomstate_room::{Position, Room};
 use roomstate_store::Database;
+use roomstate_store::tables::TIMELINE_EPOCHS;
 use serde::{Deserialize, Serialize};
 
 use super::{Context, LiveRoom};
 
-const TABLE: &str = "timeline epochs";
 const KEY: &[u8] = b"all";
 const MAX_EPOCHS: usize = 256;
 
@@ -37,7 +37,7 @@ impl Epochs {
         context: &Context,
         earlier: Option<u32>,
     ) -> io::Result<Self> {
-        let json = room.log_mut().get(TABLE, KEY)?;
+        let json = room.log_mut().get(TIMELINE_EPOCHS, KEY)?;
         let stored: Vec<Epoch> =
             json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default();
         let mut epochs = Self {
@@ -60,7 +60,7 @@ impl Epochs {
     }
 
     fn store(&self, room: &mut Room<Database>) -> io::Result<()> {
-        room.log_mut().put(TABLE, KEY, &serde_json::to_vec(&self.all)?)
+        room.log_mut().put(TIMELINE_EPOCHS, KEY, &serde_json::to_vec(&self.all)?)
     }
 }
 

@@ -16,6 +16,7 @@ use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::Timers;
 use roomstate_protocol::residents::Residents;
 use roomstate_room::{Position, Room, StateId};
+use roomstate_store::tables::FRESH_IMPORT;
 use roomstate_store::{Cause, Database, Loss};
 
 use self::door::Door;
@@ -27,9 +28,6 @@ use super::slots::Slots;
 use super::{Context, Source, Standing, Summary, known_residents};
 use crate::JobError;
 use crate::policy_server::POLICY_TYPES;
-
-/// It has one empty row from a room's import until that room has first caught up.
-pub(super) const FRESH_IMPORT_TABLE: &str = "fresh import";
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -211,8 +209,8 @@ impl LiveRoom {
             }
             self.standing = Standing::Current;
             // A failure surfaces in the commit.
-            if matches!(self.room.log_mut().get(FRESH_IMPORT_TABLE, b""), Ok(Some(_))) {
-                let _ = self.room.log_mut().delete(FRESH_IMPORT_TABLE, b"");
+            if matches!(self.room.log_mut().get(FRESH_IMPORT, b""), Ok(Some(_))) {
+                let _ = self.room.log_mut().delete(FRESH_IMPORT, b"");
             }
         }
     }
@@ -251,7 +249,7 @@ impl LiveRoom {
     /// Its content is then that of the operator's own file.
     fn is_private_import(&mut self) -> Result<bool, JobError> {
         let context = self.context.clone();
-        Ok(self.room.log_mut().get(FRESH_IMPORT_TABLE, b"")?.is_some()
+        Ok(self.room.log_mut().get(FRESH_IMPORT, b"")?.is_some()
             && context.settings.replica_names().is_empty()
             && self.names_only(&context.settings.name)
             && self.waiting().next().is_none()

@@ -10,16 +10,13 @@ use roomstate_protocol::sync::wire::{pack_ids, unpack_ids};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::Room;
 use roomstate_store::Database;
+use roomstate_store::tables::{POSTED_WAITING, UNTAKEN_EVENTS};
 
 use super::LiveRoom;
 use super::door::{dismiss_waiting_removals, join_contacts};
 use crate::JobError;
 use crate::rooms::Context;
 
-/// By server, some events of its log that could not be taken.
-const GAPS_TABLE: &str = "gaps";
-/// The events that an operator has posted, here or to a replica, and that had to wait.
-const POSTED_TABLE: &str = "posted waiting";
 const MAX_SERVERS: usize = 64;
 /// How many events stand for one gap.
 pub(crate) const MAX_NAMED: usize = 8;
@@ -41,10 +38,10 @@ pub(crate) struct Untaken {
 impl Untaken {
     pub fn load(room: &mut Room<Database>) -> io::Result<Self> {
         let mut untaken = Self::default();
-        room.log_mut().each(GAPS_TABLE, |name, ids| {
+        room.log_mut().each(UNTAKEN_EVENTS, |name, ids| {
             untaken.gaps.insert((&*String::from_utf8_lossy(name)).into(), unpack_ids(ids));
         })?;
-        room.log_mut().each(POSTED_TABLE, |id, _| {
+        room.log_mut().each(POSTED_WAITING, |id, _| {
             untaken.posted.extend(unpack_ids(id).into_iter().map(|id| (id, now().time)));
         })?;
         Ok(untaken)
@@ -60,13 +57,17 @@ impl Untaken {
         let known = self.gaps.get(server);
         let has_place = is_chosen || known.is_some() || self.gaps.len() < MAX_SERVERS;
         if ids.is_empty() && self.gaps.remove(server).is_some() {
-            room.log_mut().delete(GAPS_TABLE, server.as_bytes())?;
+            room.log_mut().delete(UNTAKEN_EVENTS, server.as_bytes())?;
         } else if !ids.is_empty()
             && has_place
             && self.gaps.get(server) != Some(&ids)
             && !self.dismissed.0.contains(server)
         {
-            room.log_mut().put(GAPS_TABLE, server.as_bytes(), &pack_ids(ids.iter().copied()))?;
+            room.log_mut().put(
+                UNTAKEN_EVENTS,
+                server.as_bytes(),
+                &pack_ids(ids.iter().copied()),
+            )?;
             self.gaps.insert(server.clone(), ids);
         }
         Ok(())
@@ -101,11 +102,11 @@ impl Untaken {
     fn dismiss(&mut self, room: &mut Room<Database>) -> io::Result<()> {
         self.dismissed.1.extend(room.waiting());
         for server in std::mem::take(&mut self.gaps).into_keys() {
-            room.log_mut().delete(GAPS_TABLE, server.as_bytes())?;
+            room.log_mut().delete(UNTAKEN_EVENTS, server.as_bytes())?;
             self.dismissed.0.insert(server);
         }
         for (id, _) in self.posted.drain(..) {
-            room.log_mut().delete(POSTED_TABLE, id.as_bytes())?;
+            room.log_mut().delete(POSTED_WAITING, id.as_bytes())?;
             self.dismissed.1.insert(id);
         }
         Ok(())
@@ -119,9 +120,9 @@ impl Untaken {
     ) -> io::Result<()> {
         let is_new = waits(room, context, &id)
             && !self.dismissed.1.contains(&id)
-            && room.log_mut().get(POSTED_TABLE, id.as_bytes())?.is_none();
+            && room.log_mut().get(POSTED_WAITING, id.as_bytes())?.is_none();
         if is_new {
-            room.log_mut().put(POSTED_TABLE, id.as_bytes(), b"")?;
+            room.log_mut().put(POSTED_WAITING, id.as_bytes(), b"")?;
             self.posted.push_back((id, now().time));
         }
         if self.posted.len() > self.next_pruning {
@@ -131,7 +132,7 @@ impl Untaken {
             self.next_pruning = 2 * self.posted.len();
             resolved
                 .iter()
-                .try_for_each(|it| room.log_mut().delete(POSTED_TABLE, it.0.as_bytes()))?;
+                .try_for_each(|it| room.log_mut().delete(POSTED_WAITING, it.0.as_bytes()))?;
         }
         Ok(())
     }
@@ -143,7 +144,7 @@ impl Untaken {
         context: &Context,
     ) -> io::Result<Vec<(EventId, Time)>> {
         while let Some((id, _)) = self.posted.pop_front_if(|it| !waits(room, context, &it.0)) {
-            room.log_mut().delete(POSTED_TABLE, id.as_bytes())?;
+            room.log_mut().delete(POSTED_WAITING, id.as_bytes())?;
         }
         let lacks_ancestor = |id: &EventId| waits(room, context, id) && !room.is_held_up(id);
         Ok(self.posted.iter().copied().filter(|it| lacks_ancestor(&it.0)).take(MAX_NAMED).collect())

@@ -3,13 +3,11 @@
 use std::collections::HashMap;
 
 use roomstate_event::{EventId, Pdu, is_user_of};
+use roomstate_store::tables::FORGOTTEN_JOINS;
 
 use super::LiveRoom;
 use crate::JobError;
 use crate::rooms::membership::membership_of;
-
-/// By user, the timestamp of its last join that was given up while the room stayed.
-const FORGOTTEN_TABLE: &str = "forgotten joins";
 
 /// For each waiting event that has been read, what it is if one of our users joins or leaves by it.
 #[derive(Default)]
@@ -53,7 +51,7 @@ impl LiveRoom {
         }
         let own = changes.values().flatten().filter(|it| it.user == user);
         let Some((ts, false)) = own.map(|it| (it.ts, it.is_leave)).max() else { return Ok(false) };
-        let forgotten = room.log_mut().get(FORGOTTEN_TABLE, user.as_bytes())?;
+        let forgotten = room.log_mut().get(FORGOTTEN_JOINS, user.as_bytes())?;
         let forgotten = forgotten.and_then(|it| it.try_into().ok()).map(i64::from_be_bytes);
         Ok(Some(ts) > after_ts.max(forgotten))
     }
@@ -61,6 +59,6 @@ impl LiveRoom {
     /// Says that nothing goes on with a join, which may wait here for good.
     pub(crate) fn note_forgotten_join(&mut self, join: &Pdu) -> Result<(), JobError> {
         let ts = join.origin_server_ts().to_be_bytes();
-        Ok(self.log_mut().put(FORGOTTEN_TABLE, join.sender().as_bytes(), &ts)?)
+        Ok(self.log_mut().put(FORGOTTEN_JOINS, join.sender().as_bytes(), &ts)?)
     }
 }

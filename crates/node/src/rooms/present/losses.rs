@@ -7,11 +7,11 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::parents::Position;
+use roomstate_store::tables::{PRESENT_STATE, REMOVED_BY_MERGE};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::removal::REMOVED_TABLE;
-use super::{Present, TABLE, View, read, write};
+use super::{Present, View, read, write};
 use crate::JobError;
 
 const RESETS_KEY: &str = "state_resets";
@@ -51,7 +51,7 @@ impl Present<'_> {
         if self.standing.is_serving() {
             self.renew_view()?;
         }
-        read(self.room, TABLE, RESETS_KEY)
+        read(self.room, PRESENT_STATE, RESETS_KEY)
     }
 
     /// Reports a reset that only the resolution of all forward extremities has so far, because it
@@ -128,7 +128,7 @@ impl Present<'_> {
             }
             if !tips.is_empty() {
                 let tips = self.ids(&Vec::from_iter(tips));
-                write(self.room, REMOVED_TABLE, &server, &tips)?;
+                write(self.room, REMOVED_BY_MERGE, &server, &tips)?;
             }
         }
         self.report_reset(&change.reset, &new.parents)
@@ -144,7 +144,7 @@ impl Present<'_> {
             UndoneEntry { event_type, state_key, event_id: self.room.id_at(event) }
         };
         let undone: Vec<_> = lost.iter().take(MAX_ENTRIES_NAMED).map(name).collect();
-        let mut resets: Vec<StateReset> = read(self.room, TABLE, RESETS_KEY)?;
+        let mut resets: Vec<StateReset> = read(self.room, PRESENT_STATE, RESETS_KEY)?;
         // The current state may have shown the same reset before its branch was merged.
         if resets.iter().any(|reset| reset.undone == undone) {
             return Ok(());
@@ -165,6 +165,6 @@ impl Present<'_> {
         self.context.metrics.state_resets.inc();
         resets.insert(0, reset);
         resets.truncate(MAX_RESETS_KEPT);
-        write(self.room, TABLE, RESETS_KEY, &resets)
+        write(self.room, PRESENT_STATE, RESETS_KEY, &resets)
     }
 }

@@ -33,6 +33,7 @@ use roomstate_protocol::parents::{Ancestors, NEAR, Parents, Position};
 use roomstate_protocol::{Random, Time, Timers};
 use roomstate_room::{Restrictions, Room, StateId};
 use roomstate_store::Database;
+use roomstate_store::tables::{PRESENT_STATE, Table};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -47,8 +48,6 @@ use super::{Context, Standing};
 use crate::JobError;
 
 const TIMERS: &Timers = &Timers::DEFAULT;
-/// The table for the chosen parents and the last state resets.
-const TABLE: &str = "present";
 const PARENTS_KEY: &str = "parents";
 const UNPAID_KEY: &str = "held back";
 /// A feed's heads are costly for its witnesses if merging them compares more entries than this. It
@@ -136,7 +135,7 @@ impl PresentMemory {
     /// none: the database reports its own failures.
     pub(super) fn load(room: &mut Room<Database>, own_name: &ServerName) -> Self {
         let [stored, unpaid] = [PARENTS_KEY, UNPAID_KEY].map(|key| {
-            let ids: Vec<EventId> = read(room, TABLE, key).unwrap_or_default();
+            let ids: Vec<EventId> = read(room, PRESENT_STATE, key).unwrap_or_default();
             Vec::from_iter(ids.iter().filter_map(|id| room.position(id)))
         });
         let (now, mut last_replay) = (now().time, LastReplay::default());
@@ -424,7 +423,7 @@ impl Present<'_> {
         let unpaid = self.memory.parents.unpaid();
         if unpaid != self.memory.stored_unpaid {
             let ids = self.ids(&unpaid);
-            write(self.room, TABLE, UNPAID_KEY, &ids)?;
+            write(self.room, PRESENT_STATE, UNPAID_KEY, &ids)?;
             self.memory.stored_unpaid = unpaid;
         }
         Ok(())
@@ -433,7 +432,7 @@ impl Present<'_> {
     fn store_parents(&mut self) -> Result<(), JobError> {
         self.memory.stored = Some((now().time, self.room.end()));
         let parents = self.ids(self.memory.parents.chosen());
-        write(self.room, TABLE, PARENTS_KEY, &parents)
+        write(self.room, PRESENT_STATE, PARENTS_KEY, &parents)
     }
 
     /// Parents to build on, which only a room that is caught up can give.
@@ -520,7 +519,7 @@ pub(super) fn catching_up() -> JobError {
 
 fn read<T: DeserializeOwned + Default>(
     room: &mut Room<Database>,
-    table: &str,
+    table: Table,
     key: &str,
 ) -> Result<T, JobError> {
     let json = room.log_mut().get(table, key.as_bytes())?;
@@ -529,7 +528,7 @@ fn read<T: DeserializeOwned + Default>(
 
 fn write(
     room: &mut Room<Database>,
-    table: &str,
+    table: Table,
     key: &str,
     value: &impl Serialize,
 ) -> Result<(), JobError> {

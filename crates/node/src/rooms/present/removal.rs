@@ -10,13 +10,12 @@ use roomstate_event::{EventId, Pdu, json, server_of};
 use roomstate_protocol::parents::{Ancestors, Effect, Position};
 use roomstate_room::{Membership, Room, SERVER_ACL};
 use roomstate_store::Database;
+use roomstate_store::tables::REMOVED_BY_MERGE;
 
 use super::access::last_whole;
 use super::{Access, Present, acl, read};
 use crate::JobError;
 
-/// The table that has, by server name, what a server may read that a merge has removed.
-pub(super) const REMOVED_TABLE: &str = "removed_by_merge";
 /// How many earlier memberships of one user are looked through for the last join.
 const MAX_MEMBERSHIPS: usize = 256;
 /// A server with many users may read up to the last few of their removals.
@@ -138,7 +137,7 @@ impl Present<'_> {
             return Ok(Access::None);
         }
         let first_acl = denying_acl.map(|acl| self.first_denying_acl(server, acl)).transpose()?;
-        let by_merge: Vec<EventId> = read(self.room, REMOVED_TABLE, server)?;
+        let by_merge: Vec<EventId> = read(self.room, REMOVED_BY_MERGE, server)?;
         let mut tips: Vec<_> = by_merge.iter().filter_map(|id| self.room.position(id)).collect();
         let first_merge = tips.iter().min().copied();
         // Whatever became of its users after the ACL does not let it read on.

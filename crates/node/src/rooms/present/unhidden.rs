@@ -10,17 +10,14 @@ use roomstate_protocol::parents::{Effect, Position};
 use roomstate_protocol::sync::wire::unpack_ids;
 use roomstate_room::{Membership, Restrictions, Room, StateId};
 use roomstate_store::Database;
+use roomstate_store::tables::{HIDDEN_EVENTS, PRESENT_STATE, SHOWN_AGAIN};
 
 use super::access::{JOIN_RULES, MEMBER};
-use super::{Present, TABLE, read, write};
+use super::{Present, read, write};
 use crate::JobError;
 
 const UNHIDINGS_KEY: &str = "unhidings";
 const MAX_UNHIDINGS_KEPT: usize = 256;
-/// Its keys are the IDs of the events that a reader was not shown.
-const HIDDEN_TABLE: &str = "hidden events";
-/// The IDs of the events whose content is shown again, by their numbers in that order.
-const SHOWN_AGAIN_TABLE: &str = "shown again";
 
 /// The two tables, once they have been loaded.
 #[derive(Default)]
@@ -33,7 +30,7 @@ impl Hidden {
     fn shown_again(&mut self, room: &mut Room<Database>) -> Result<&mut Vec<EventId>, JobError> {
         let mut ids = Vec::new();
         if self.shown_again.is_none() {
-            room.log_mut().each(SHOWN_AGAIN_TABLE, |_, id| ids.extend(unpack_ids(id)))?;
+            room.log_mut().each(SHOWN_AGAIN, |_, id| ids.extend(unpack_ids(id)))?;
         }
         Ok(self.shown_again.get_or_insert(ids))
     }
@@ -44,7 +41,7 @@ impl Hidden {
     ) -> Result<&mut HashMap<String, BTreeSet<Position>>, JobError> {
         let mut ids = Vec::new();
         if self.by_sender.is_none() {
-            room.log_mut().each(HIDDEN_TABLE, |id, _| ids.extend(unpack_ids(id)))?;
+            room.log_mut().each(HIDDEN_EVENTS, |id, _| ids.extend(unpack_ids(id)))?;
         }
         let by_sender = self.by_sender.get_or_insert_default();
         for event in ids.iter().filter_map(|id| room.position(id)) {
@@ -60,7 +57,7 @@ impl Present<'_> {
         let by_sender = self.memory.hidden.by_sender(self.room)?;
         if by_sender.entry(self.room.sender_at(event).into()).or_default().insert(event) {
             let id = self.room.id_at(event);
-            self.room.log_mut().put(HIDDEN_TABLE, id.as_bytes(), &[])?;
+            self.room.log_mut().put(HIDDEN_EVENTS, id.as_bytes(), &[])?;
         }
         Ok(())
     }
@@ -123,7 +120,7 @@ impl Present<'_> {
     pub(in crate::rooms) fn note_shown_again(&mut self, id: EventId) -> Result<(), JobError> {
         let ids = self.memory.hidden.shown_again(self.room)?;
         let number = ids.len() as u64;
-        self.room.log_mut().put(SHOWN_AGAIN_TABLE, &number.to_be_bytes(), id.as_bytes())?;
+        self.room.log_mut().put(SHOWN_AGAIN, &number.to_be_bytes(), id.as_bytes())?;
         ids.push(id);
         Ok(())
     }
@@ -134,7 +131,7 @@ impl Present<'_> {
         start: Position,
         end: Position,
     ) -> Result<bool, JobError> {
-        let lengths: Vec<usize> = read(self.room, TABLE, UNHIDINGS_KEY)?;
+        let lengths: Vec<usize> = read(self.room, PRESENT_STATE, UNHIDINGS_KEY)?;
         let may_be_forgotten = lengths.len() == MAX_UNHIDINGS_KEPT && start.index() < lengths[0];
         Ok(may_be_forgotten || lengths.iter().any(|it| (start.index()..end.index()).contains(it)))
     }
@@ -148,11 +145,11 @@ impl Present<'_> {
 
     /// Tells whoever follows the timeline from a log of this length that it lacks something earlier.
     pub(in crate::rooms) fn note_unhiding(&mut self, length: usize) -> Result<(), JobError> {
-        let mut lengths: Vec<usize> = read(self.room, TABLE, UNHIDINGS_KEY)?;
+        let mut lengths: Vec<usize> = read(self.room, PRESENT_STATE, UNHIDINGS_KEY)?;
         lengths.push(length);
         lengths.dedup();
         lengths.drain(..lengths.len().saturating_sub(MAX_UNHIDINGS_KEPT));
-        write(self.room, TABLE, UNHIDINGS_KEY, &lengths)
+        write(self.room, PRESENT_STATE, UNHIDINGS_KEY, &lengths)
     }
 }
 

@@ -10,10 +10,11 @@ use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_federation::now_ms;
 use roomstate_room::{Membership, Position, Room, SERVER_ACL};
 use roomstate_store::Database;
+use roomstate_store::tables::PRESENT_STATE;
 use serde::{Deserialize, Serialize};
 
 use super::access::{JOIN_RULES, MEMBER, VISIBILITY, is_public};
-use super::{Present, TABLE, acl, read, write};
+use super::{Present, acl, read, write};
 use crate::JobError;
 use crate::rooms::membership_of;
 
@@ -45,7 +46,7 @@ pub(super) struct Withdrawn {
 
 impl Withdrawn {
     pub fn load(room: &mut Room<Database>) -> Self {
-        read(room, TABLE, KEY).unwrap_or_default()
+        read(room, PRESENT_STATE, KEY).unwrap_or_default()
     }
 }
 
@@ -79,7 +80,7 @@ impl Present<'_> {
             admitted,
             awaits_reload: true,
         };
-        write(self.room, TABLE, KEY, &self.memory.withdrawn)
+        write(self.room, PRESENT_STATE, KEY, &self.memory.withdrawn)
     }
 
     /// The former forward extremities that have waited since a withdrawal.
@@ -108,7 +109,7 @@ impl Present<'_> {
         // It stays over, although an invite is soon replaced.
         if is_over {
             self.memory.withdrawn.by_server.remove(server);
-            write(self.room, TABLE, KEY, &self.memory.withdrawn)?;
+            write(self.room, PRESENT_STATE, KEY, &self.memory.withdrawn)?;
         }
         Ok(!is_over)
     }
@@ -124,7 +125,7 @@ impl Present<'_> {
         let is_invited = self.has_new_invite(server)?;
         if is_invited {
             self.memory.withdrawn.admitted.insert(server.into());
-            write(self.room, TABLE, KEY, &self.memory.withdrawn)?;
+            write(self.room, PRESENT_STATE, KEY, &self.memory.withdrawn)?;
         }
         Ok(!is_invited)
     }
@@ -165,7 +166,7 @@ impl Present<'_> {
             return Ok(Some(event));
         }
         self.memory.withdrawn.settings.remove(event_type);
-        write(self.room, TABLE, KEY, &self.memory.withdrawn).map(|()| None)
+        write(self.room, PRESENT_STATE, KEY, &self.memory.withdrawn).map(|()| None)
     }
 
     fn is_still_closed(&mut self) -> Result<bool, JobError> {

@@ -9,12 +9,10 @@ use roomstate_event::{EventId, RoomId};
 use roomstate_room::{Reach, Room, is_kept_whole};
 use roomstate_store::Database;
 use roomstate_store::import::Marks;
+use roomstate_store::tables::POSTED_MARKS;
 
 use crate::rooms::levels::cited_reach;
 use crate::{JobError, LiveRoom};
-
-/// In `server.db`, by room: the marks that were posted, whose redactions may resolve only later.
-const TABLE: &str = "posted marks";
 
 /// A redaction, whether it reaches anybody's events, and its target if only the mark names that.
 type Row = Vec<(EventId, bool, Option<EventId>)>;
@@ -54,12 +52,7 @@ pub fn keep_marks(records: &mut Database, room_id: &RoomId, new: Marks) -> io::R
     let mut marks = read(records, room_id)?;
     marks.extend(new.into_iter().filter(|(_, (reach, _))| *reach != Reach::Nobody));
     let row = marks.into_iter().map(|(id, (reach, named))| (id, reach == Reach::Anybody, named));
-    records.put(TABLE, room_id.as_bytes(), &serde_json::to_vec(&Row::from_iter(row))?)
-}
-
-/// Drops those of a deleted room.
-pub fn forget_marks(records: &mut Database, room_id: &RoomId) -> io::Result<()> {
-    records.delete(TABLE, room_id.as_bytes())
+    records.put(POSTED_MARKS, room_id.as_bytes(), &serde_json::to_vec(&Row::from_iter(row))?)
 }
 
 /// Obeys the marks that have been stored for a room.
@@ -80,7 +73,7 @@ pub(super) fn obey_pending(room: &mut LiveRoom) -> Result<(), JobError> {
 }
 
 fn read(records: &mut Database, room_id: &RoomId) -> io::Result<Marks> {
-    let row = records.get(TABLE, room_id.as_bytes())?.unwrap_or_default();
+    let row = records.get(POSTED_MARKS, room_id.as_bytes())?.unwrap_or_default();
     let row: Row = serde_json::from_slice(&row).unwrap_or_default();
     let reach = |is_anybody| if is_anybody { Reach::Anybody } else { Reach::OwnServer };
     Ok(row.into_iter().map(|(id, is_anybody, named)| (id, (reach(is_anybody), named))).collect())

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::EventId;
 use roomstate_room::{Position, Reach};
+use roomstate_store::tables::WAITING_REDACTIONS;
 
 use super::{ORDERED_AT_ONCE, Order, present_reach, reach_of};
 use crate::JobError;
-use crate::rooms::redaction_limits::{HIDING_TABLE, earlier_limit};
+use crate::rooms::redaction_limits::earlier_limit;
 use crate::rooms::{LiveRoom, Standing};
 
 /// The redactions that hide their targets, with those.
@@ -91,7 +92,7 @@ pub(super) fn hide_targets(room: &mut LiveRoom, ids: &[EventId]) -> Result<(), J
             _ => continue,
         };
         let row = [target.as_bytes(), origin.unwrap_or_default().as_bytes()].concat();
-        room.log_mut().put(HIDING_TABLE, id.as_bytes(), &row)?;
+        room.log_mut().put(WAITING_REDACTIONS, id.as_bytes(), &row)?;
         room.slot::<Hiding>().0.targets.insert(id, target);
         room.hide_for(id, target, origin.map(String::from));
     }
@@ -101,7 +102,7 @@ pub(super) fn hide_targets(room: &mut LiveRoom, ids: &[EventId]) -> Result<(), J
 impl Hiding {
     fn load(&mut self, room: &mut LiveRoom) -> Result<(), JobError> {
         let mut rows = Vec::new();
-        room.log_mut().each(HIDING_TABLE, |id, row| {
+        room.log_mut().each(WAITING_REDACTIONS, |id, row| {
             if let (Ok(id), Some((target, origin))) = (id.try_into(), row.split_first_chunk()) {
                 let origin = (!origin.is_empty()).then(|| String::from_utf8_lossy(origin).into());
                 rows.push((EventId::from_bytes(id), EventId::from_bytes(*target), origin));
@@ -118,7 +119,7 @@ impl Hiding {
         let woken = self.targets.iter().filter(|(id, _)| !room.is_waiting(id));
         for (id, target) in Vec::from_iter(woken.map(|(id, target)| (*id, *target))) {
             if room.position(&id).map(|it| room.reach_at(it)).transpose()? != Some(None) {
-                room.log_mut().delete(HIDING_TABLE, id.as_bytes())?;
+                room.log_mut().delete(WAITING_REDACTIONS, id.as_bytes())?;
                 let was_hidden = room.event(&target)?.is_some_and(|it| !it.is_whole());
                 room.stop_hiding_for(&id, &target);
                 self.targets.remove(&id);

@@ -7,13 +7,11 @@ use std::collections::BTreeMap;
 
 use roomstate_event::EventId;
 use roomstate_protocol::sync::wire::unpack_ids;
+use roomstate_store::tables::REDACTIONS_LIMITED_ACROSS_GAPS;
 
 use super::{Order, reach_of};
 use crate::JobError;
 use crate::rooms::LiveRoom;
-
-/// By redaction, the IDs of the events that have limited it.
-const TABLE: &str = "redactions limited across gaps";
 
 /// The rows whose events may yet come into order.
 #[derive(Default)]
@@ -30,7 +28,7 @@ pub(super) fn note(
     limiting: Vec<EventId>,
 ) -> Result<(), JobError> {
     let row = Vec::from_iter(limiting.iter().flat_map(|it| *it.as_bytes()));
-    room.log_mut().put(TABLE, redaction.as_bytes(), &row)?;
+    room.log_mut().put(REDACTIONS_LIMITED_ACROSS_GAPS, redaction.as_bytes(), &row)?;
     room.slot::<Open>().0.rows.insert(redaction, limiting);
     Ok(())
 }
@@ -39,7 +37,7 @@ pub(super) fn note(
 pub(super) fn judge_again(room: &mut LiveRoom) -> Result<(), JobError> {
     room.with_slot(|Open { rows, seen }, room| {
         if seen.is_none() {
-            room.log_mut().each(TABLE, |id, row| {
+            room.log_mut().each(REDACTIONS_LIMITED_ACROSS_GAPS, |id, row| {
                 rows.extend(unpack_ids(id).pop().map(|id| (id, unpack_ids(row))));
             })?;
         }
@@ -72,7 +70,7 @@ fn judge_if_first(room: &mut LiveRoom, id: EventId, limiting: &[EventId]) -> Res
     }
     // Otherwise a further withdrawal may change the order, or have the judgement made again.
     if !room.has_assumed_events() {
-        room.log_mut().delete(TABLE, id.as_bytes())?;
+        room.log_mut().delete(REDACTIONS_LIMITED_ACROSS_GAPS, id.as_bytes())?;
     }
     Ok(())
 }

@@ -11,11 +11,9 @@ use roomstate_node::JobError;
 use roomstate_node::join::SavedJoin;
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::ChosenBy;
+use roomstate_store::tables::CLIENT_JOINS;
 
 use crate::Server;
-
-/// By room, the size at which a client's join was given up. It is 0 while one is under way.
-const TABLE: &str = "client joins";
 
 /// Refuses a room that has turned out too large, so that it is not tried again and again.
 pub(super) async fn require_not_too_large(
@@ -23,7 +21,7 @@ pub(super) async fn require_not_too_large(
     room_id: &RoomId,
 ) -> Result<(), MatrixError> {
     let (key, most) = (room_id.clone(), server.settings().client.fetched_events);
-    let row = server.records().run(move |it| it.get(TABLE, key.as_bytes())).await?;
+    let row = server.records().run(move |it| it.get(CLIENT_JOINS, key.as_bytes())).await?;
     let size = row.and_then(|it| it.try_into().ok()).map_or(0, u64::from_be_bytes);
     if size <= most {
         return Ok(());
@@ -52,7 +50,7 @@ pub(super) async fn watch(server: &Arc<Server>, room_id: &RoomId) -> Result<(), 
 pub(super) async fn resume(server: Arc<Server>) {
     let list = server.records().run(|records| {
         let mut rooms = Vec::new();
-        records.each(TABLE, |key, size| {
+        records.each(CLIENT_JOINS, |key, size| {
             rooms.extend(str::from_utf8(key).ok().filter(|_| size == [0; 8]).map(RoomId::from));
         })?;
         Ok(rooms)
@@ -102,8 +100,8 @@ fn fetching_join(server: &Server, room_id: &RoomId) -> Option<SavedJoin> {
 async fn store(server: &Server, room_id: &RoomId, size: Option<u64>) -> Result<(), JobError> {
     let key = room_id.clone();
     let write = server.records().run(move |records| match size {
-        Some(size) => records.put(TABLE, key.as_bytes(), &size.to_be_bytes()),
-        None => records.delete(TABLE, key.as_bytes()),
+        Some(size) => records.put(CLIENT_JOINS, key.as_bytes(), &size.to_be_bytes()),
+        None => records.delete(CLIENT_JOINS, key.as_bytes()),
     });
     write.await
 }

@@ -10,12 +10,11 @@ use roomstate_node::join::MAX_CONTACTS;
 use roomstate_node::{Condition, Draft, JobError};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::Database;
+use roomstate_store::tables::CLIENT_JOIN_ATTEMPTS;
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
 
-/// Each [`Attempt`], by a JSON pair of its room ID and its user.
-const TABLE: &str = "client join attempts";
 /// For so long the contacts are asked.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -75,7 +74,11 @@ impl Attempt {
             if !self.is_newest(records)? {
                 return Ok(self);
             }
-            records.put(TABLE, &key(&self.room_id, &self.user), &serde_json::to_vec(&wider)?)?;
+            records.put(
+                CLIENT_JOIN_ATTEMPTS,
+                &key(&self.room_id, &self.user),
+                &serde_json::to_vec(&wider)?,
+            )?;
             Ok(wider)
         };
         server.records().run(replace).await
@@ -96,7 +99,9 @@ impl Attempt {
     pub async fn all(server: &Server) -> Vec<Self> {
         let list = server.records().run(|records| {
             let mut all = Vec::new();
-            records.each(TABLE, |_, row| all.extend(serde_json::from_slice::<Self>(row)))?;
+            records.each(CLIENT_JOIN_ATTEMPTS, |_, row| {
+                all.extend(serde_json::from_slice::<Self>(row))
+            })?;
             Ok(all)
         });
         list.await.unwrap_or_default()
@@ -139,19 +144,27 @@ impl Attempt {
     pub async fn end(self, server: &Server) {
         let delete = server.records().run(move |records| {
             let is_newest = self.is_newest(records)?;
-            if is_newest { records.delete(TABLE, &key(&self.room_id, &self.user)) } else { Ok(()) }
+            if is_newest {
+                records.delete(CLIENT_JOIN_ATTEMPTS, &key(&self.room_id, &self.user))
+            } else {
+                Ok(())
+            }
         });
         // Only the disk can fail here, and that stops the server.
         let _ = delete.await;
     }
 
     fn is_newest(&self, records: &mut Database) -> io::Result<bool> {
-        Ok(records.get(TABLE, &key(&self.room_id, &self.user))? == Some(serde_json::to_vec(self)?))
+        Ok(records.get(CLIENT_JOIN_ATTEMPTS, &key(&self.room_id, &self.user))?
+            == Some(serde_json::to_vec(self)?))
     }
 
     async fn store(self, server: &Server) -> Result<Self, JobError> {
         let (key, row) = (key(&self.room_id, &self.user), self.clone());
-        server.records().run(move |it| it.put(TABLE, &key, &serde_json::to_vec(&row)?)).await?;
+        server
+            .records()
+            .run(move |it| it.put(CLIENT_JOIN_ATTEMPTS, &key, &serde_json::to_vec(&row)?))
+            .await?;
         Ok(self)
     }
 
@@ -161,7 +174,7 @@ impl Attempt {
         user: &str,
     ) -> Result<Option<Self>, JobError> {
         let key = key(room_id, user);
-        let row = server.records().run(move |it| it.get(TABLE, &key)).await?;
+        let row = server.records().run(move |it| it.get(CLIENT_JOIN_ATTEMPTS, &key)).await?;
         Ok(row.and_then(|it| serde_json::from_slice(&it).ok()))
     }
 }

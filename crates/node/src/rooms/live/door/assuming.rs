@@ -7,16 +7,12 @@ use roomstate_federation::now;
 use roomstate_room::assumed::{Assumption, Origin, Standing, Unchecked};
 use roomstate_room::{Position, Room, RoomError, StateId};
 use roomstate_store::Database;
+use roomstate_store::tables::{WITHDRAW_ASSUMPTIONS, WITHDRAWN_ENTRIES};
 
 use super::{fetched_joins, queue};
 use crate::rooms::redaction_limits::keep_limits;
 use crate::{JobError, LiveRoom};
 
-/// It has one row from the request for a withdrawal until that has been done. That names the event from
-/// which on assumptions go, or else all do.
-const WITHDRAWAL_TABLE: &str = "withdraw assumptions";
-/// By a JSON pair of type and state key, a redacted state event that a withdrawal has taken out of the history.
-const WITHDRAWN_TABLE: &str = "withdrawn entries";
 /// One withdrawal notes so many, the newest first.
 const MAX_WITHDRAWN_NOTED: usize = 2048;
 
@@ -61,14 +57,14 @@ impl LiveRoom {
         keep_limits(&mut self.room)?;
         self.present().keep_restrictions()?;
         self.door.is_withdrawing = true;
-        Ok(self.room.log_mut().put(WITHDRAWAL_TABLE, b"", first.as_bytes())?)
+        Ok(self.room.log_mut().put(WITHDRAW_ASSUMPTIONS, b"", first.as_bytes())?)
     }
 
     /// An event for each entry that clients may have got before a withdrawal, and that a state lacks.
     pub fn withdrawn_entries(&mut self, state: StateId) -> Result<Vec<Pdu>, JobError> {
         let (version, mut events) = (self.event_at(Position::FIRST)?.version(), Vec::new());
         let read = |_: &[u8], json: &[u8]| events.extend(Pdu::parse_stored(json, version));
-        self.room.log_mut().each(WITHDRAWN_TABLE, read)?;
+        self.room.log_mut().each(WITHDRAWN_ENTRIES, read)?;
         events.retain(|it| {
             self.get(state, it.event_type(), it.state_key().unwrap_or_default()).is_none()
         });
@@ -84,7 +80,7 @@ impl LiveRoom {
             let key = serde_json::json!(key).to_string();
             if noted.len() < MAX_WITHDRAWN_NOTED && noted.insert(key.clone()) {
                 let event = self.event_at(at)?.redacted().to_json();
-                self.room.log_mut().put(WITHDRAWN_TABLE, key.as_bytes(), event.as_bytes())?;
+                self.room.log_mut().put(WITHDRAWN_ENTRIES, key.as_bytes(), event.as_bytes())?;
             }
         }
         Ok(())
@@ -112,7 +108,7 @@ impl LiveRoom {
 /// Carries out a [withdrawal](LiveRoom::withdraw_assumptions) in a room that is being loaded.
 pub(crate) fn withdraw_if_asked(mut room: Room<Database>) -> Result<Room<Database>, RoomError> {
     let Some(first) = first_to_withdraw(&mut room)? else { return Ok(room) };
-    room.log_mut().delete(WITHDRAWAL_TABLE, b"")?;
+    room.log_mut().delete(WITHDRAW_ASSUMPTIONS, b"")?;
     match room.is_assumed_at(first) {
         true => room.without_assumptions_from(first),
         false => room.without_assumptions(),
@@ -120,7 +116,7 @@ pub(crate) fn withdraw_if_asked(mut room: Room<Database>) -> Result<Room<Databas
 }
 
 fn first_to_withdraw(room: &mut Room<Database>) -> Result<Option<Position>, RoomError> {
-    let Some(row) = room.log_mut().get(WITHDRAWAL_TABLE, b"")? else { return Ok(None) };
+    let Some(row) = room.log_mut().get(WITHDRAW_ASSUMPTIONS, b"")? else { return Ok(None) };
     let named = row.try_into().ok().and_then(|id| room.position(&EventId::from_bytes(id)));
     Ok(Some(named.unwrap_or(Position::FIRST)))
 }

@@ -10,13 +10,11 @@ use std::io;
 use roomstate_event::{EventId, ServerName};
 use roomstate_room::Room;
 use roomstate_store::Database;
+use roomstate_store::tables::FETCHED_JOINS;
 
 use super::late_joins::Came;
 use super::ledger::{self, Entry};
 use crate::{JobError, LiveRoom};
-
-/// The deliverer's name, by event ID.
-const TABLE: &str = "fetched joins";
 
 /// Some may have resolved since.
 pub(super) struct FetchedJoins(HashSet<EventId>);
@@ -24,7 +22,8 @@ pub(super) struct FetchedJoins(HashSet<EventId>);
 impl FetchedJoins {
     pub fn load(room: &mut Room<Database>) -> io::Result<Self> {
         let mut ids = HashSet::new();
-        room.log_mut().each(TABLE, |id, _| ids.extend(id.try_into().map(EventId::from_bytes)))?;
+        room.log_mut()
+            .each(FETCHED_JOINS, |id, _| ids.extend(id.try_into().map(EventId::from_bytes)))?;
         Ok(Self(ids))
     }
 
@@ -34,11 +33,11 @@ impl FetchedJoins {
 
     pub fn add(&mut self, file: &mut Database, id: EventId, deliverer: &str) -> io::Result<()> {
         self.0.insert(id);
-        file.put(TABLE, id.as_bytes(), deliverer.as_bytes())
+        file.put(FETCHED_JOINS, id.as_bytes(), deliverer.as_bytes())
     }
 
     pub fn remove(&mut self, file: &mut Database, id: &EventId) -> io::Result<()> {
-        if self.0.remove(id) { file.delete(TABLE, id.as_bytes()) } else { Ok(()) }
+        if self.0.remove(id) { file.delete(FETCHED_JOINS, id.as_bytes()) } else { Ok(()) }
     }
 }
 
@@ -48,7 +47,7 @@ pub(super) fn enter_in_ledger(room: &mut LiveRoom) -> Result<(), JobError> {
         return Ok(());
     }
     let mut rows = Vec::new();
-    room.log_mut().each(TABLE, |id, name| {
+    room.log_mut().each(FETCHED_JOINS, |id, name| {
         let name = ServerName::from(&*String::from_utf8_lossy(name));
         rows.extend(id.try_into().map(|id| (EventId::from_bytes(id), name)));
     })?;
@@ -58,7 +57,7 @@ pub(super) fn enter_in_ledger(room: &mut LiveRoom) -> Result<(), JobError> {
                 Entry::unacknowledged(deliverer.into(), &room.held(&id)?, Some(Came::Fetched));
             ledger::add_entry(room, id, entry)?;
         }
-        room.log_mut().delete(TABLE, id.as_bytes())?;
+        room.log_mut().delete(FETCHED_JOINS, id.as_bytes())?;
     }
     room.door.fetched_joins.0 = HashSet::new();
     Ok(())

@@ -14,6 +14,7 @@ use roomstate_protocol::admission::{OwnMembership, Sender};
 use roomstate_protocol::merges::WaitingWork;
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
+use roomstate_store::tables::WAITING_FROM;
 use serde::{Deserialize, Serialize};
 
 use super::TIMERS;
@@ -21,8 +22,6 @@ use super::late_joins::Came;
 use crate::rooms::Context;
 use crate::rooms::Entitlement;
 use crate::{JobError, LiveRoom};
-
-const TABLE: &str = "waiting_from";
 
 /// One waiting event's debt.
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,7 +85,7 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn load(room: &mut Room<Database>, context: Arc<Context>) -> io::Result<Self> {
         let mut stored = Vec::new();
-        room.log_mut().each(TABLE, |id, json| {
+        room.log_mut().each(WAITING_FROM, |id, json| {
             stored.extend(id.try_into().ok().zip(serde_json::from_slice::<Entry>(json).ok()));
         })?;
         let (entries, from_outsiders, costly, unmeasured) = Default::default();
@@ -188,7 +187,7 @@ impl Ledger {
         self.context.allowance.lock().refund(&entry.sender.name, entry.bytes);
         entry.entrant.iter().chain([&entry.sender]).for_each(|it| self.unlist(&it.name, *id));
         room.postpone_woken(!self.entries.is_empty());
-        room.log_mut().delete(TABLE, id.as_bytes())
+        room.log_mut().delete(WAITING_FROM, id.as_bytes())
     }
 
     /// Closes the entries that `is_settled` chooses.
@@ -204,7 +203,7 @@ impl Ledger {
     fn put(&mut self, room: &mut Room<Database>, id: EventId, entry: Entry) -> io::Result<Time> {
         let (json, expiry) = (serde_json::to_vec(&entry)?, self.remember(id, entry));
         room.postpone_woken(true);
-        room.log_mut().put(TABLE, id.as_bytes(), &json).map(|()| expiry)
+        room.log_mut().put(WAITING_FROM, id.as_bytes(), &json).map(|()| expiry)
     }
 
     /// Returns when the entry expires, unless it is acknowledged.

@@ -9,12 +9,11 @@ use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Role, Sender};
 use roomstate_room::{Effect, Position, Room, SERVER_ACL};
 use roomstate_store::Database;
+use roomstate_store::tables::JOIN_CONTACTS;
 
 use super::{TIMERS, is_allowed};
 use crate::{JobError, LiveRoom, Standing};
 
-/// The join contacts by name. Each row holds the name of the referrer, or nothing.
-const CONTACTS_TABLE: &str = "residents";
 /// Past this many join contacts, no more referrals are kept.
 const MAX_CONTACTS: usize = 64;
 /// How many of a stranger's waiting events are tried as its way into the room.
@@ -36,7 +35,7 @@ impl Roles {
     pub fn load(room: &mut Room<Database>) -> io::Result<Self> {
         let name_in = |bytes: &[u8]| ServerName::from(&*String::from_utf8_lossy(bytes));
         let mut join_contacts = BTreeMap::new();
-        room.log_mut().each(CONTACTS_TABLE, |name, referrer| {
+        room.log_mut().each(JOIN_CONTACTS, |name, referrer| {
             join_contacts.insert(name_in(name), (!referrer.is_empty()).then(|| name_in(referrer)));
         })?;
         Ok(Self { join_contacts, permits: Default::default(), searched: room.end() })
@@ -67,7 +66,7 @@ pub fn add_join_contact(
     };
     if is_news {
         let row = referrer.as_ref().map_or(&[][..], |it| it.as_bytes());
-        room.room.log_mut().put(CONTACTS_TABLE, name.as_bytes(), row)?;
+        room.room.log_mut().put(JOIN_CONTACTS, name.as_bytes(), row)?;
         contacts.insert(name, referrer);
     }
     Ok(())

@@ -7,10 +7,9 @@
 use std::io;
 
 use roomstate_store::Database;
+use roomstate_store::tables::UNMET_SERVERS;
 
 use crate::LiveRoom;
-
-const TABLE: &str = "unmet_servers";
 
 /// Whether the note is known to be there, which spares an import a write for each event.
 #[derive(Default)]
@@ -24,16 +23,16 @@ pub fn note_unmet_servers(room: &mut LiveRoom) -> io::Result<()> {
 
 /// Whether the room may have servers of which we do not know what they run.
 pub fn has_unmet_servers(room: &mut LiveRoom) -> io::Result<bool> {
-    Ok(room.log_mut().get(TABLE, &[])?.is_some())
+    Ok(room.log_mut().get(UNMET_SERVERS, &[])?.is_some())
 }
 
 /// Says that it has none.
 pub fn note_all_servers_met(room: &mut LiveRoom) -> io::Result<()> {
     room.slot::<IsNoted>().0.0 = false;
-    room.log_mut().delete(TABLE, &[])
+    room.log_mut().delete(UNMET_SERVERS, &[])
 }
 
 /// Makes the note in the file of a room that no server holds yet.
 pub(crate) fn note_unmet_servers_in(file: &mut Database) -> io::Result<()> {
-    file.put(TABLE, &[], &[])
+    file.put(UNMET_SERVERS, &[], &[])
 }

@@ -10,12 +10,11 @@ use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::sync::wire::unpack_ids;
 use roomstate_room::Room;
 use roomstate_store::Database;
+use roomstate_store::tables::WAITING_REMOVALS;
 
 use super::is_allowed;
 use crate::rooms::membership_of;
 use crate::{JobError, LiveRoom};
-
-const TABLE: &str = "waiting removals";
 
 #[derive(Default)]
 pub(super) struct WaitingRemovals {
@@ -28,7 +27,7 @@ pub(super) struct WaitingRemovals {
 impl WaitingRemovals {
     pub fn load(room: &mut Room<Database>) -> io::Result<Self> {
         let mut by_join = BTreeMap::new();
-        room.log_mut().each(TABLE, |join, row| {
+        room.log_mut().each(WAITING_REMOVALS, |join, row| {
             // A longer row holds a server's refusal, which shows no removal.
             let event = row.try_into().ok().map(EventId::from_bytes);
             by_join.extend(unpack_ids(join).pop().zip(event));
@@ -77,7 +76,7 @@ pub(super) fn note(room: &mut LiveRoom, id: EventId, user: &str) -> Result<(), J
     let join = room.get(state, "m.room.member", user);
     let Some(join) = join.filter(|it| event.auth_events().contains(it)) else { return Ok(()) };
     if has_power(room, &event)? && !is_ended(room, &join)? {
-        room.log_mut().put(TABLE, join.as_bytes(), id.as_bytes())?;
+        room.log_mut().put(WAITING_REMOVALS, join.as_bytes(), id.as_bytes())?;
         room.door.waiting_removals.by_join.insert(join, id);
     }
     Ok(())
@@ -116,5 +115,7 @@ fn forget(
 ) -> io::Result<()> {
     let LiveRoom { door, room, .. } = room;
     let over = door.waiting_removals.by_join.extract_if(.., |_, removal| is_over(room, removal));
-    Vec::from_iter(over).iter().try_for_each(|it| room.log_mut().delete(TABLE, it.0.as_bytes()))
+    Vec::from_iter(over)
+        .iter()
+        .try_for_each(|it| room.log_mut().delete(WAITING_REMOVALS, it.0.as_bytes()))
 }
