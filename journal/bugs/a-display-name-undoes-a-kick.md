@@ -4,7 +4,14 @@
 
 **Found by.** A model that tested the connectors.
 
-**Cause.** A newcomer's join is signed before anything of the room is known, and has no display name. A second join event brings that, and crosses the kick. State resolution applies the kick first, and a public room then allows the join.
-Any change of name that crosses a kick does that, also between two Synapses, but here the server makes one with every join.
+**Cause.** A newcomer's join had no display name. A second join event brought that, and crossed the kick. State resolution applies the kick first, and a public room then allows the join.
+Any change of name that crosses a kick does that, also between two Synapses, but here the server made one with every join.
 
-**Still open.** The scenario is `kick-just-after-a-join-stays`. A ban is not undone, nor is a kick from a closed room. The name would have to go into the first join, which was not attempted. Sending it later only moves the moment.
+**Fix.** The first join has the client's whole content, which is the name and any `reason`. A second event follows only if the user has changed its name since that join was signed.
+Two templates count as the same place whatever the user says in them, so a new name does not make a repeated request sign a further join.
+
+**Test.** The scenario `kick-just-after-a-join-stays`, and `a_client_s_join_is_one_event_with_its_name_and_reason`.
+
+**Cost.** A name that the room's policy server refuses now stands in a join without that server's signature, as it does in a join from Synapse. A join saves two writes of the account and one event.
+
+**What failed.** Sending the name later only moves the moment.

@@ -1,10 +1,11 @@
-"""The second join event, by which a client's user gets its display name in a room that it has joined through another server."""
+"""The display name of a client's user, in a room that it joins through another server."""
 from lib.clients import MEMBER, homeserver
 from lib.federation import escape
 from lib.outside import person, synapse
-from lib.scenarios import CONTROL, require, run, set_up, throughout, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
 
 
+@must_hold
 def kick_just_after_a_join_stays():
     """In five public rooms, Sam kicks Ada as soon as her join is answered. She asks for nothing more. In the control he waits until he sees her name."""
     with set_up():

@@ -70,7 +70,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if settings.log == defaults.log {
         settings.log.level = "error".into();
     }
-    let request = JoinRequest { user: args.user, via: args.via, until: Some(args.until) };
+    let request =
+        JoinRequest { user: args.user, via: args.via, until: Some(args.until), content: None };
     let (sender, outcome) = mpsc::channel();
     let end = roomstate_server::run_with(settings, |server, routes| {
         let joining = server.clone();

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::{Method, Request, Uri};
 use axum::response::Response;
-use roomstate_event::RoomId;
+use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::JobError;
 use roomstate_node::copied::Row;
@@ -35,7 +35,6 @@ use ruma::api::auth_scheme::extract_bearer_or_query_token;
 use self::api::Api;
 pub use self::api::Parts;
 pub use self::host::{Admission, Host, NamesPast};
-pub use self::names::Naming;
 pub use self::routes::QUERY_PATHS;
 pub use self::wire::allow_browsers;
 
@@ -62,9 +61,14 @@ impl ClientApi {
         Ok(clients)
     }
 
-    /// Notes that a room which is being joined has yet to get its user's display name.
-    pub async fn owe_name(&self, user: &str, room_id: &RoomId) -> Result<Naming, MatrixError> {
-        Naming::begin(&self.0, user, vec![room_id.clone()], None).await
+    /// Has a room get a user's display name in the background, if the user's `join` has another.
+    pub async fn correct_name_in(&self, join: &Pdu) -> Result<(), MatrixError> {
+        let room_id = join.room_id().into();
+        // A moderator may have redacted that name.
+        if join.is_whole() {
+            names::owe_if_changed(&self.0, &room_id, join.sender(), join.content()).await?;
+        }
+        Ok(())
     }
 
     /// Refuses unless a user may have this server hold one more room. The result keeps that place.

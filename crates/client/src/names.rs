@@ -20,7 +20,7 @@ const ROOMS_AT_ONCE: usize = 8;
 const USERS_AT_ONCE: usize = 8;
 
 /// A request's turn at sending a name. Whatever it leaves undone is sent in the background.
-pub struct Naming {
+pub(crate) struct Naming {
     api: Arc<Api>,
     user: String,
     rooms: Vec<RoomId>,
@@ -75,11 +75,24 @@ pub(crate) async fn follow_join(
     room_id: &RoomId,
     join: &Draft,
 ) -> Result<(), MatrixError> {
-    let drafted = json::get(&join.content, "displayname").and_then(json::string);
-    if drafted.as_deref() != api.accounts.display_name(&join.sender).as_deref() {
-        Naming::begin(api, &join.sender, vec![room_id.clone()], None).await?.send().await;
+    if let Some(naming) = owe_if_changed(api, room_id, &join.sender, &join.content).await? {
+        naming.send().await;
     }
     Ok(())
+}
+
+/// Owes a room a user's name, unless the `content` of the user's join has it.
+pub(crate) async fn owe_if_changed(
+    api: &Arc<Api>,
+    room_id: &RoomId,
+    user: &str,
+    content: &str,
+) -> Result<Option<Naming>, MatrixError> {
+    let name = json::get(content, "displayname").and_then(json::string);
+    if name.as_deref() == api.accounts.display_name(user).as_deref() {
+        return Ok(None);
+    }
+    Naming::begin(api, user, vec![room_id.clone()], None).await.map(Some)
 }
 
 /// Sends the names that no request is about to.

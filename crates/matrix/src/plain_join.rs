@@ -33,9 +33,10 @@ impl PlainJoins for Matrix {
         &'a self,
         room_id: &'a RoomId,
         user: &'a str,
+        content: &'a str,
         contacts: &'a [ServerName],
     ) -> BoxFuture<'a, Result<SavedJoin, MatrixError>> {
-        begin(self, room_id, user, contacts).boxed()
+        begin(self, room_id, user, content, contacts).boxed()
     }
 
     fn finish<'a>(
@@ -59,11 +60,12 @@ async fn begin(
     matrix: &Matrix,
     room_id: &RoomId,
     user: &str,
+    content: &str,
     contacts: &[ServerName],
 ) -> Result<SavedJoin, MatrixError> {
     let propose = async |resident| {
         let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };
-        (handshake.propose("{}").await, handshake)
+        (handshake.propose(content).await, handshake)
     };
     let mut proposals = FuturesUnordered::new();
     for resident in contacts.iter().filter(|it| !matrix.convictions.is_convicted(it)) {

@@ -23,8 +23,8 @@ use crate::drafts::{member_draft, own_join};
 use crate::wire::{Answer, Call, done, reply_json};
 use crate::{inviting, lost_names, places};
 
-/// A decline gets 200 even if it is refused, so one whose content may not fit into an event is not tried.
-const MAX_DECLINE_BYTES: usize = 60_000;
+/// A larger content may not fit into an event on another server's template, which would look like that server's fault.
+const MAX_CONTENT_BYTES: usize = 60_000;
 
 /// A join can cost this server a room's whole history, so it counts as this many sends.
 const SENDS_FOR_A_REMOTE_JOIN: usize = 20;
@@ -68,15 +68,16 @@ async fn join_through(
     via: Vec<ServerName>,
     reason: Option<String>,
 ) -> Answer {
-    let is_held = api.users.holds(&room_id);
+    let (is_held, draft) = (api.users.holds(&room_id), own_join(api, user, reason));
+    require_fits(&draft)?;
     if is_held {
         lost_names::require_no_older_invite(api, user, &room_id).await?;
     }
     api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
     let place =
         if is_held { None } else { Some(places::reserve(api, user, Some(&room_id)).await?) };
-    let (shared, room, draft) = (api.clone(), room_id.clone(), own_join(api, user, reason));
-    // The join goes on if the client hangs up, and so keeps its place, and is followed by the display name.
+    let (shared, room) = (api.clone(), room_id.clone());
+    // The join goes on if the client hangs up, and so keeps its place, and is followed by a new display name.
     let basis = errors::detached(async move {
         let joined = (shared.host.join(room.clone(), draft.clone(), via).await, place).0;
         // One that has failed may have been made.
@@ -86,6 +87,12 @@ async fn join_through(
     .await?;
     api.users.settle(&room_id).await?;
     reply_json(json!({"room_id": room_id, "org.roomstate.join": basis}))
+}
+
+fn require_fits(draft: &Draft) -> Result<(), MatrixError> {
+    let refusal =
+        || MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", "the reason is too long");
+    (draft.content.len() <= MAX_CONTENT_BYTES).then_some(()).ok_or_else(refusal)
 }
 
 pub(super) async fn leave(
@@ -121,9 +128,8 @@ pub(super) async fn leave(
     }
     let known = api.users.room_of(&user, &room_id).await?;
     let invite = known.ok_or_else(roomstate_users::not_in_room)?.invite();
-    if invite.is_some() && draft.content.len() > MAX_DECLINE_BYTES {
-        let reason = "the reason is too long";
-        return Err(MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", reason));
+    if invite.is_some() {
+        require_fits(&draft)?;
     }
     let left = try_leave(invite.is_some()).await?;
     let now = api.users.room_of(&user, &room_id).await?.map(|it| (it.invite(), it.membership()));

@@ -1,6 +1,7 @@
 //! Making new events.
 
 use super::limits::{MAX_INPUT_BYTES, require};
+use super::redaction::extra_object;
 use super::{Fields, Pdu, REDACTION, storable};
 use crate::{EventError, EventId, RoomVersion, json};
 
@@ -34,8 +35,19 @@ impl Template {
         storable::check(&event).map(|()| event)
     }
 
+    /// Like [`build_for_sending`](Self::build_for_sending), with the `origin` that the specification
+    /// requires of an event in `send_join`, `send_knock` and `send_leave`.
+    pub fn build_with_origin(&self, version: RoomVersion, origin: &str) -> Result<Pdu, EventError> {
+        let event = self.assemble(version, Some(origin))?;
+        storable::check(&event).map(|()| event)
+    }
+
     /// The whole event, still to be [signed](Pdu::sign). Its ID is final.
     pub fn build(&self, version: RoomVersion) -> Result<Pdu, EventError> {
+        self.assemble(version, None)
+    }
+
+    fn assemble(&self, version: RoomVersion, origin: Option<&str>) -> Result<Pdu, EventError> {
         let texts = [&self.room_id, &self.sender, &self.event_type, &self.content];
         let size: usize = texts.into_iter().chain(&self.state_key).map(String::len).sum();
         if size > MAX_INPUT_BYTES {
@@ -47,7 +59,9 @@ impl Template {
         let is_old_redaction = self.event_type == REDACTION && !version.updated_redaction();
         let redacts =
             json::get(&content, "redacts").filter(|it| is_old_redaction && it.starts_with('"'));
-        let extra = redacts.map(|id| format!(r#"{{"redacts":{id}}}"#)).unwrap_or_default();
+        let origin = origin.map(json::quoted);
+        let extra = [("origin", origin.as_deref()), ("redacts", redacts)].into_iter();
+        let extra = extra_object(extra.filter_map(|(key, value)| Some((key.into(), value?))));
         let fields = Fields {
             version,
             room_id: &self.room_id,

@@ -144,7 +144,7 @@ async fn attempt(
     joins.rooms.require_not_deleted(&room_id)?;
     via.retain(|name| name != joins.name() && HostPort::parse(name).is_some());
     via.truncate(MAX_CONTACTS);
-    let request = JoinRequest { user: None, via, until: Some(Stage::Resident) };
+    let request = JoinRequest { via, until: Some(Stage::Resident), ..JoinRequest::default() };
     match joins.join(plain, &room_id, request).await {
         Ok(_) | Err(JoinError::Held) => Ok(room_id),
         Err(error) => Err(error),

@@ -35,6 +35,8 @@ struct JoinContext {
     parts: Parts,
     room_id: RoomId,
     user: String,
+    /// The join's content, as canonical JSON.
+    content: String,
     left: LeftBehind,
     holders: Holders,
     /// From how many entries on the room's notaries may be the witnesses, if at all.
@@ -73,7 +75,7 @@ struct Driver {
 /// Runs stage 1, and tells `on_witnesses` whenever it turns to some. The outer error is this server's own failure.
 pub(super) async fn run(
     parts: &Parts,
-    (room_id, user, left): (&RoomId, &str, LeftBehind),
+    (room_id, user, content, left): (&RoomId, &str, &str, LeftBehind),
     contacts: Vec<ServerName>,
     holders: Holders,
     notaries_from_entries: Option<u64>,
@@ -101,6 +103,7 @@ pub(super) async fn run(
         parts,
         room_id,
         user,
+        content: content.into(),
         left,
         holders,
         notaries_from_entries,
@@ -251,9 +254,8 @@ impl JoinContext {
         let response =
             self.left.ask_for_template(&self.parts.client, &server, subject, &query).await;
         let template = response.map_err(failure).and_then(|response| {
-            let content = r#"{"membership":"join"}"#;
             let mut template =
-                response.template_for(&server, (&self.room_id, &self.user), content)?;
+                response.template_for(&server, (&self.room_id, &self.user), &self.content)?;
             let mut evidence = self.evidence.lock();
             if let Some(notaries) = self.notaries_in(&response) {
                 template.notaries = Some(Policy::clone(&notaries));

@@ -36,6 +36,7 @@ pub trait PlainJoins: Send + Sync {
         &'a self,
         room_id: &'a RoomId,
         user: &'a str,
+        content: &'a str,
         contacts: &'a [ServerName],
     ) -> BoxFuture<'a, Result<SavedJoin, MatrixError>>;
 
@@ -100,7 +101,8 @@ impl NewJoin {
         let parts = &joins.parts;
         let contacts = request.via.clone();
         let left = super::LeftBehind::by(user, &joins.rooms, &join.room_id).await?;
-        let subject = (&join.room_id, user.as_str(), left);
+        let content = request.join_content()?;
+        let subject = (&join.room_id, user.as_str(), content.as_str(), left);
         let settings = &joins.rooms.context().settings.witnesses;
         let distrusts_notaries =
             earlier.as_ref().and_then(|it| it.saved()).is_some_and(|it| it.distrusts_notaries);
@@ -119,7 +121,7 @@ impl NewJoin {
                 if joins.rooms.context().settings.federation.plain_joins
                     && failed.has_plain_contact() =>
             {
-                let joining = plain.begin(&join.room_id, user, &request.via);
+                let joining = plain.begin(&join.room_id, user, &content, &request.via);
                 let mut saved = joining.await.map_err(JobError::from)?;
                 let verified = saved.verified_join().ok();
                 let clocks = Some(parts.witnesses.clocks());

@@ -2,7 +2,7 @@
 
 use roomstate_certificate::At;
 use roomstate_certificate::Finding;
-use roomstate_event::json::Raw;
+use roomstate_event::json::{self, Raw};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::KeyName;
 use roomstate_protocol::join::ChosenBy;
@@ -18,7 +18,7 @@ use crate::{JobError, LiveRoom};
 const DENIAL: &str = ": says that this server is not in the room";
 
 /// A join to make. The witnesses and notaries come from the server's own settings.
-#[derive(Clone, Debug, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct JoinRequest {
     /// The user to let in. By default, `@roomstate:` and the server's name. The field may
@@ -33,6 +33,17 @@ pub struct JoinRequest {
     /// room's notaries as witnesses, it may become one in the background.
     #[serde(default)]
     pub until: Option<Stage>,
+    /// What a client's join says beside its `membership`, such as a display name, as a JSON object.
+    #[serde(skip)]
+    pub content: Option<String>,
+}
+
+impl JoinRequest {
+    /// The content of the join event, as canonical JSON.
+    pub(super) fn join_content(&self) -> Result<String, JobError> {
+        let content = json::canonical(self.content.as_deref().unwrap_or("{}").as_bytes());
+        Ok(json::with_member(&content.map_err(JobError::internal)?, "membership", r#""join""#))
+    }
 }
 
 /// How much of a room a newcomer holds.

@@ -203,7 +203,7 @@ impl TemplateResponse {
 }
 
 impl JoinTemplate {
-    /// The event with its time and our signature.
+    /// The event with its time, its `origin` and our signature.
     pub fn sign(&self, unix_ms: i64, key: &SigningKey) -> Result<Pdu, Failure> {
         let event = &self.event;
         let template = Template {
@@ -217,7 +217,7 @@ impl JoinTemplate {
             depth: event.depth(),
             origin_server_ts: unix_ms,
         };
-        let event = template.build_for_sending(event.version());
+        let event = template.build_with_origin(event.version(), key.server());
         event.and_then(|it| it.try_sign(key)).map_err(|error| Failure::Invalid(error.to_string()))
     }
 
@@ -230,7 +230,7 @@ impl JoinTemplate {
         self.event.required_signers().count() > 1
     }
 
-    /// Whether signing it would give `join` again, but for the time.
+    /// Whether signing it would give `join` again, but for the time and the user's own words.
     pub(super) fn is_place_of(&self, join: &Pdu) -> bool {
         self.parents() == parents_of(join) && auth_fields(&self.event) == auth_fields(join)
     }
@@ -245,10 +245,10 @@ pub(super) fn parents_of(event: &Pdu) -> At {
     At::heads(event.prev_events().iter().copied())
 }
 
-fn auth_fields(event: &Pdu) -> (RoomVersion, &str, Vec<EventId>) {
+fn auth_fields(event: &Pdu) -> (RoomVersion, Option<&str>, Vec<EventId>) {
     let mut auth_events = event.auth_events().to_vec();
     auth_events.sort_unstable();
-    (event.version(), event.content(), auth_events)
+    (event.version(), json::get(event.content(), AUTHORISER), auth_events)
 }
 
 #[cfg(test)]
@@ -262,6 +262,14 @@ mod tests {
 
     /// What a newcomer makes of an honest template in which one field has been replaced.
     fn with(field: &str, value: serde_json::Value) -> Result<JoinTemplate, Failure> {
+        with_content(r#"{"membership":"join"}"#, field, value)
+    }
+
+    fn with_content(
+        content: &str,
+        field: &str,
+        value: serde_json::Value,
+    ) -> Result<JoinTemplate, Failure> {
         let mut event = json!({
             "room_id": "!room:a", "sender": USER, "state_key": USER, "type": "m.room.member",
             "content": {"membership": "join"}, "prev_events": [id(1)], "auth_events": [id(2)], "depth": 1,
@@ -269,7 +277,6 @@ mod tests {
         event[field] = value;
         let response = json!({"room_version": "11", "event": event});
         let response: TemplateResponse = json::from_str(&response.to_string()).unwrap();
-        let content = r#"{"membership":"join"}"#;
         response.template_for("contact", ("!room:a", USER), content)
     }
 
@@ -307,6 +314,19 @@ mod tests {
             [true, false, false]
         );
         assert_eq!([&moved, &other_auth].map(|it| it.has_auth_of(&honest)), [true, false]);
+    }
+
+    #[test]
+    fn a_join_has_its_origin_and_its_user_s_name_and_keeps_its_place_under_another_name() {
+        let key = SigningKey::from_seed("newcomer", "1", [1; 32]);
+        let named = r#"{"displayname":"Ada","membership":"join"}"#;
+        let template = with_content(named, "depth", json!(7)).unwrap();
+        let join = template.sign(1, &key).unwrap();
+        let received = Pdu::parse(join.to_json().as_bytes(), join.version()).unwrap();
+        assert!(received.is_whole() && received.id() == join.id());
+        assert_eq!(received.extra_field("origin"), Some(r#""newcomer""#));
+        assert_eq!(received.content(), named);
+        assert!(with("depth", json!(7)).unwrap().is_place_of(&join));
     }
 
     #[test]

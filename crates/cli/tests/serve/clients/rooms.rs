@@ -52,6 +52,24 @@ fn people_on_two_servers_meet_by_alias_and_talk() {
 }
 
 #[test]
+fn a_client_s_join_is_one_event_with_its_name_and_reason() {
+    let [first, second] = [(); 2].map(|()| server());
+    let (mut ada, bob) = (Person::register(&first, "ada"), Person::register(&second, "bob"));
+    let room_id = ada.create(json!({"preset": "public_chat"}));
+    let path = format!("/join/{}?via={}", escape(&room_id), first.name);
+    bob.post(&path, json!({"reason": "x".repeat(65_000)})).assert_error(413, "M_TOO_LARGE");
+    ok(bob.post(&path, json!({"reason": "Tea"})));
+    bob.say(&room_id, "here");
+    ada.hear(&room_id, "here");
+    let events = ok(ada.get(&in_room(&room_id, "messages?dir=b&limit=50")))["chunk"].take();
+    let joins = events.as_array().unwrap().iter().filter(|it| it["state_key"] == bob.user);
+    assert_eq!(
+        Vec::from_iter(joins.map(|it| &it["content"])),
+        [&json!({"membership": "join", "displayname": "bob", "reason": "Tea"})]
+    );
+}
+
+#[test]
 fn an_invite_is_shown_and_then_accepted_declined_or_withdrawn() {
     let [first, second] = [(); 2].map(|()| server());
     let ada = Person::register(&first, "ada");

@@ -218,7 +218,8 @@ async fn join_as_newcomer(
     }
     // The history may come at once. Whether the limit applies is known only after stage 1.
     let limit = is_new.then(|| fetch_limit::impose(server, room_id));
-    let request = JoinRequest { user: Some(draft.sender.clone()), via: via.into(), until: None };
+    let (user, content) = (Some(draft.sender.clone()), Some(draft.content.clone()));
+    let request = JoinRequest { user, via: via.into(), until: None, content };
     let statuses = match server.joins.join(Arc::new(server.matrix.clone()), room_id, request).await
     {
         Err(JoinError::Held) => return Ok(false),
@@ -246,12 +247,13 @@ async fn join_as_newcomer(
         fetch_limit::watch(server, room_id).await?;
     }
     drop(limit);
-    // The verified join is signed before anything of the room is known, and has no display name.
-    let has_name = roomstate_event::json::get(&draft.content, "displayname").is_some();
-    let naming = match server.client_api.get().filter(|_| has_name) {
-        Some(clients) => Some(clients.owe_name(&draft.sender, room_id).await?),
-        None => None,
-    };
+    // The join may be that of an earlier request, and its user may have another name by now.
+    let saved = server.joins.get(room_id).ok().and_then(|it| it.saved());
+    if let Some(saved) = saved.filter(|it| it.status.user == draft.sender)
+        && let Some(clients) = server.client_api.get()
+    {
+        clients.correct_name_in(&saved.events()?.0).await?;
+    }
     server.replicas().save_records(None).await?;
     let (server, room_id, draft) = (server.clone(), room_id.clone(), draft.clone());
     let is_member = server.members.taking_part(&room_id).is_some();
@@ -269,9 +271,6 @@ async fn join_as_newcomer(
             && let Some(room) = server.rooms.get(&room_id)
         {
             roomstate_node::join::require_join_holds(&room, saved.events()?.0).await?;
-        }
-        if let Some(naming) = naming {
-            naming.send().await;
         }
         Ok(())
     });
