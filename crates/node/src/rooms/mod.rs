@@ -50,7 +50,7 @@ pub use roomstate_protocol::admission::Source;
 pub(crate) use roomstate_protocol::allowance::Entitlement;
 pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
-use roomstate_store::{Loss, RoomFiles, tables};
+use roomstate_store::{Loss, RoomFiles, forget_holding};
 use tokio::sync::{Notify, mpsc, watch};
 
 pub(crate) use self::banned::banned_users;
@@ -260,7 +260,7 @@ impl Rooms {
             room.iter().for_each(|it| drop(self.insert(it.create().clone(), standing, None)));
             return Ok(false);
         }
-        records.transact(|it| tables::forget_holding(it, room_id))?;
+        records.transact(|it| forget_holding(it, room_id))?;
         self.context.hearings.forget(room_id);
         partial_rooms.remove(room_id).map_err(|error| self.fail(room_id, &error))?;
         tracing::info!(room = room_id.as_str(), "deleted a room");

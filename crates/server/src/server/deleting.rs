@@ -6,7 +6,7 @@ use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::join::JoinError;
 use roomstate_node::{JobError, errors};
-use roomstate_store::{Database, tables};
+use roomstate_store::{Database, forget_room};
 
 use super::Server;
 
@@ -71,7 +71,7 @@ impl Server {
             server.matrix.forget(&room_id);
             server.users.get().inspect(|users| users.note_deleted(&room_id));
             server.intake.parked.remove(&server.intake.parked.of_room(&room_id))?;
-            server.records().transact(|records| tables::forget_room(records, &room_id))?;
+            server.records().transact(|records| forget_room(records, &room_id))?;
             if !server.records().transact(Database::scrub)? {
                 server.replicas.scrub_records_soon();
             }

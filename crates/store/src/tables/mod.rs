@@ -1,13 +1,11 @@
 //! Every table, with what ends its rows and what becomes of them when the disk is lost.
 //!
-//! A [`Database`] takes no table that is not declared here. Deletions, handovers and the replicas walk
+//! A [`Database`](crate::Database) takes no table that is not declared here. Deletions, handovers and the replicas walk
 //! this list, so a new table needs no code of theirs.
 
-use std::{fmt, io};
+use std::fmt;
 
 use roomstate_room::Hash;
-
-use crate::{Database, copied};
 
 pub mod member;
 mod room_file;
@@ -19,7 +17,7 @@ pub use server::*;
 /// The length of a [room's tag](room_tag).
 pub const TAG_BYTES: usize = 16;
 
-/// A table of keys and values in a [`Database`].
+/// A table of keys and values in a [`Database`](crate::Database).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Table {
     name: &'static str,
@@ -35,9 +33,9 @@ pub enum Scope {
     Server,
     /// One of a room's own files, with which they go.
     File,
-    /// Our copy of a room's history. They [go](forget_holding) when that is deleted or discarded.
+    /// Our copy of a room's history. They [go](crate::forget_holding) when that is deleted or discarded.
     Holding(RoomKey),
-    /// A room, whatever our part in it. They [go](forget_room) when it is deleted.
+    /// A room, whatever our part in it. They [go](crate::forget_room) when it is deleted.
     Room(RoomKey),
     /// A member's timeline. They go at a handover, and with the membership.
     Timeline,
@@ -64,7 +62,7 @@ pub enum RoomKey {
 /// What becomes of a table's rows when the disk is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
-    /// The replicas keep [versioned copies](copied).
+    /// The replicas keep [versioned copies](crate::copied).
     Copied,
     /// The replicas hand them back in another way.
     Refilled,
@@ -91,22 +89,6 @@ pub fn all() -> impl Iterator<Item = Table> {
 /// The tables of one scope.
 pub fn of_scope(scope: Scope) -> impl Iterator<Item = Table> {
     all().filter(move |it| it.scope == scope)
-}
-
-/// Deletes the rows that belong to [our copy](Scope::Holding) of a room.
-pub fn forget_holding(records: &mut Database, room_id: &str) -> io::Result<()> {
-    all().try_for_each(|table| match table.scope {
-        Scope::Holding(key) => table.delete_rows_of(records, key, room_id),
-        _ => Ok(()),
-    })
-}
-
-/// Deletes the rows that belong to a [deleted room](Scope::Room).
-pub fn forget_room(records: &mut Database, room_id: &str) -> io::Result<()> {
-    all().try_for_each(|table| match table.scope {
-        Scope::Room(key) => table.delete_rows_of(records, key, room_id),
-        _ => Ok(()),
-    })
 }
 
 /// Stands for a room in keys, at a fixed length.
@@ -149,22 +131,6 @@ impl Table {
     pub fn holds(self) -> Holds {
         self.holds
     }
-
-    fn delete_rows_of(self, records: &mut Database, key: RoomKey, room_id: &str) -> io::Result<()> {
-        let keys = match key {
-            RoomKey::Id => {
-                Vec::from_iter(records.get(self, room_id.as_bytes())?.map(|_| room_id.into()))
-            }
-            RoomKey::IdAnd(byte) => {
-                records.keys_under(self, &[room_id.as_bytes(), &[byte]].concat())?
-            }
-            RoomKey::Tag => records.keys_under(self, &room_tag(room_id))?,
-        };
-        keys.iter().try_for_each(|key| match self.fate {
-            Fate::Copied => copied::delete(records, self, key),
-            _ => records.delete(self, key),
-        })
-    }
 }
 
 impl fmt::Display for Table {
@@ -198,42 +164,8 @@ mod tests {
 
     use super::*;
 
-    fn key_in(table: Table, room_id: &str) -> Option<Vec<u8>> {
-        let (Scope::Holding(key) | Scope::Room(key)) = table.scope else { return None };
-        Some(match key {
-            RoomKey::Id => room_id.into(),
-            RoomKey::IdAnd(byte) => [room_id.as_bytes(), &[byte, u8::MAX, u8::MAX]].concat(),
-            RoomKey::Tag => [&room_tag(room_id)[..], &[u8::MAX; 40]].concat(),
-        })
-    }
-
     #[test]
     fn no_two_tables_share_a_name() {
         assert_eq!(BTreeSet::from_iter(all().map(Table::name)).len(), all().count());
-    }
-
-    #[test]
-    fn a_deletion_takes_the_rows_of_its_room_and_of_no_other() {
-        let folder = tempfile::tempdir().unwrap();
-        let records = &mut Database::open(&folder.path().join("server.db")).unwrap();
-        let (deleted, other) = ("!a:example.org", "!a:example.org.uk");
-        let rows = |room_id| all().filter_map(move |it| Some((it, key_in(it, room_id)?)));
-        for (table, key) in rows(deleted).chain(rows(other)) {
-            records.put(table, &key, b"row").unwrap();
-        }
-        forget_holding(records, deleted).unwrap();
-        for (table, key) in rows(deleted) {
-            let is_kept = records.get(table, &key).unwrap().is_some();
-            assert_eq!(is_kept, matches!(table.scope, Scope::Room(_)), "{table}");
-        }
-        forget_room(records, deleted).unwrap();
-        for (table, key) in rows(deleted) {
-            assert_eq!(records.get(table, &key).unwrap(), None, "{table}");
-            let is_told = copied::is_deleted(records, table, &key).unwrap();
-            assert_eq!(is_told, table.fate == Fate::Copied, "{table}");
-        }
-        for (table, key) in rows(other) {
-            assert!(records.get(table, &key).unwrap().is_some(), "{table}");
-        }
     }
 }
