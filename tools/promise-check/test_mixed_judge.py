@@ -3,11 +3,17 @@
 
 Each false alarm must pass, and must be reported as soon as one piece of its evidence is missing.
 """
+import os
+import subprocess
+import tempfile
+import time
 import unittest
 from functools import partial
+from pathlib import Path
 
 from mixed import selftest
 from mixed.judge import Judge
+from mixed.machine import Machine, build
 from mixed.record import DUMMY, MEMBER, MESSAGE, NOTE, REDACTION, REGISTER
 
 ROOM = "!room"
@@ -39,7 +45,7 @@ class Story:
     def event(self, name, at, sender, kind, key=None, value=None):
         item = [name, kind, key, value]
         self.events[name] = {"item": item, "sender": user_id(sender), "prev": list(self.events)[-1:], "reason": None, "hash": name,
-                             "at": at, "status": "accepted", "state_hash": "hash"}
+                             "at": at, "ts": at * 1000, "status": "accepted", "state_hash": "hash"}
         if key is not None:
             self.state[kind, key] = item
         return item
@@ -92,12 +98,14 @@ def ordinary_run():
     return story
 
 
-def failed_join(code=502, asked_at=10, joins_again=False, has_other_user=False, heads=None, by_operator=False):
+def failed_join(code=502, asked_at=10, joins_again=False, has_other_user=False, heads=None, by_operator=True, maybe_saved=("$join",), client_asks_too=False):
     story = Story()
     if has_other_user:
         story.event("$other", 5, "op@V1", MEMBER, "@op:V1", "join")
     story.event("$join", 10, "b@V1", MEMBER, "@b:V1", "join")
-    story.call("member", asked_at, "b@V1", code, change="join", target="@b:V1", **{"status": {}} if by_operator else {})
+    story.call("member", asked_at, "b@V1", code, change="join", target="@b:V1", **{"status": {"maybe_saved": maybe_saved}} if by_operator else {})
+    if client_asks_too:
+        story.call("member", 20, "b@V1", 502, change="join", target="@b:V1")
     if joins_again:
         story.call("member", 20, "b@V1", change="join", target="@b:V1")
     story.last_present("V1", heads)
@@ -166,14 +174,11 @@ def heads_of_a_cut_off_replica(cut=(5, 25), others=("R2",), copied=0, lost="R1",
     return story
 
 
-def join_of_a_lost_room(lost="S2", lost_at=20, is_held=False, was_shown=False):
+def join_of_a_lost_room():
     story = Story("shared")
     story.call("member", 10, "c@S1", change="join", target="@c:S1")
-    if was_shown:
-        story.call("state", 11, "c@S1", items=[story.create])
-    story.lose_disk(lost, lost_at)
-    if not is_held:
-        story.events, story.state = {}, {}
+    story.lose_disk("S2", 20)
+    story.events, story.state = {}, {}
     return story
 
 
@@ -210,6 +215,45 @@ def late_redaction(server="V2", kind=REDACTION, limited=True):
     late, next_one = story.event("$late", 5, "a@S2", kind, value="$other"), story.event("$next", 6, "a@S2", MESSAGE, value="words")
     story.sync(2, f"a@{server}", [story.create])
     story.sync(10, f"a@{server}", [next_one, late], limited=limited)
+    return story
+
+
+def late_target(server="V2", limited=True, value=None, redacts="$late"):
+    story = Story()
+    late, redaction = story.event("$late", 5, "a@S2", MESSAGE, value=value), story.event("$redaction", 6, "a@S2", REDACTION, value=redacts)
+    story.call("redact", 6, "a@S2", txn="t1", target="$late", event="$redaction")
+    story.sync(2, f"a@{server}", [story.create])
+    story.sync(10, f"a@{server}", [redaction, late], limited=limited)
+    return story
+
+
+def write_after_a_step(step=20, stepped="$second"):
+    story = Story()
+    first = story.event("$first", 5, "a@S1", REGISTER, "S1", 1)
+    story.event("$second", 10, "a@S1", REGISTER, "S1", 2)
+    story.events[stepped]["ts"] -= step * 1000
+    story.state[REGISTER, "S1"] = first
+    story.call("put", 10, "a@S1", key="S1", n=2, event="$second")
+    story.call("get", 12, "a@S1", type=REGISTER, key="S1", items=[first])
+    return story
+
+
+def membership_after_a_step(step=20, first="join", then="leave", mended_at=50):
+    """The user has left, and its join is back. So it reads on, and a new join makes no event."""
+    story = Story()
+    for name, at, membership in ("$first", 5, first), ("$second", 10, then), ("$third", mended_at, "leave"):
+        story.event(name, at, "b@S1", MEMBER, "@b:S1", membership)
+    story.events["$second"]["ts"] -= step * 1000
+    story.sync(20, "b@S1", [story.event("$message", 15, "a@S2", MESSAGE, value="words")])
+    story.call("member", 21, "b@S1", change="join", target="@b:S1")
+    return story
+
+
+def denial_after_a_wipe(code=404, asked_at=25):
+    story = Story()
+    story.lose_disk("S1", 20)
+    story.lines[-1]["t1"] = 30
+    story.call("send", asked_at, "op@S1", code, txn="t1", event=None)
     return story
 
 
@@ -381,9 +425,14 @@ class SelfTest(unittest.TestCase):
     def test_a_record_without_an_end_fails(self):
         self.assertEqual(list(Judge([]).broken), ["0: the record is complete"])
 
-    def test_a_join_that_got_502_may_be_saved(self):
-        self.assert_narrow(failed_join, {20, 149}, {"code": 200}, {"asked_at": 15}, {"joins_again": True}, {"has_other_user": True}, {"heads": ["$create"]})
-        self.assert_narrow(partial(failed_join, code="silent", by_operator=True), {20, 149}, {"by_operator": False}, {"code": "down"}, {"joins_again": True})
+    def test_a_failed_join_of_the_local_api_may_be_saved(self):
+        self.assert_narrow(failed_join, {20, 149}, {"code": 200}, {"asked_at": 15}, {"joins_again": True}, {"has_other_user": True}, {"heads": ["$create"]},
+                           {"by_operator": False}, {"client_asks_too": True}, {"maybe_saved": None}, {"maybe_saved": ["$other"]})
+        self.assert_narrow(partial(failed_join, code="silent"), {20, 149}, {"by_operator": False}, {"code": "down"}, {"joins_again": True})
+
+    def test_a_change_may_lose_to_an_earlier_one_with_a_later_timestamp(self):
+        self.assert_narrow(write_after_a_step, {9, 19}, {"step": 3}, {"stepped": "$first"})
+        self.assert_narrow(membership_after_a_step, {149, 150}, {"step": 3}, {"first": "invite"}, {"then": "ban"}, {"mended_at": 12})
 
     def test_a_dummy_event_may_come_during_the_last_reads(self):
         self.assert_narrow(late_event, {20, 113}, {"kind": MESSAGE}, {"made_at": 99}, {"read_at": 110})
@@ -411,8 +460,8 @@ class SelfTest(unittest.TestCase):
         self.assert_narrow(heads_of_a_cut_off_replica, {2}, {"cut": (12, 25)}, {"cut": (5, 18)}, {"others": ["S1"]}, {"copied": 12}, {"lost": "R2"},
                            {"shown_at": 15}, {"acknowledged_at": 15})
 
-    def test_a_room_may_go_with_its_only_disk_before_a_newcomer_has_it(self):
-        self.assert_narrow(join_of_a_lost_room, {149}, {"lost": "V1"}, {"lost_at": 5}, {"lost_at": 60}, {"is_held": True}, {"was_shown": True})
+    def test_an_acknowledged_join_may_not_go_with_another_server_s_disk(self):
+        self.assertEqual(list(Judge(join_of_a_lost_room().record()).broken), ["149: an acknowledged join or leave is made"])
 
     def test_a_join_may_find_no_contact_after_a_decline(self):
         self.assert_narrow(join_after_a_decline, {6}, {"code": 503}, {"declined_at": 35}, {"invited_at": 25}, {"error": "no such room"})
@@ -424,6 +473,7 @@ class SelfTest(unittest.TestCase):
 
     def test_a_member_may_give_a_redaction_late_if_it_says_limited(self):
         self.assert_narrow(late_redaction, {45}, {"server": "S1"}, {"kind": MESSAGE}, {"limited": False})
+        self.assert_narrow(late_target, {45}, {"server": "S1"}, {"limited": False}, {"value": "words"}, {"redacts": "$other"})
 
     def test_a_member_s_refusal_may_name_its_event(self):
         self.assert_narrow(refused_message, {93}, {"named": None}, {"named": "$other"}, {"member": None})
@@ -439,6 +489,30 @@ class SelfTest(unittest.TestCase):
 
     def test_a_blank_copy_elsewhere_excuses_no_message_that_is_out_of_order(self):
         self.assertEqual(list(Judge(late_content().record()).broken), ["45: /sync gives events in order"])
+
+    def test_a_wiped_server_denies_nothing_until_its_loss_is_accepted(self):
+        for tell, promises in (partial(refused_retry, lost_at=28), {15, 99}), (partial(refused_join, lost_at=28), {148}), (partial(unknown_room, lost_at=28), {6}), \
+                (partial(denial_after_a_wipe, asked_at=22), {99}), (partial(denial_after_a_wipe, code=500), {6}), (denial_after_a_wipe, set()):
+            self.assertEqual({int(name.split(":")[0]) for name in Judge(tell().record()).broken}, promises)
+
+    def test_a_second_wipe_ends_the_excuse_of_the_first(self):
+        story = unknown_room(lost_at=10)
+        story.lose_disk("S1", 28)
+        self.assertEqual([name[:2] for name in Judge(story.record()).broken], ["6:"])
+
+    def test_a_timestamp_gives_the_true_time_although_the_clock_was_set_back(self):
+        with tempfile.TemporaryDirectory() as folder:
+            machine = Machine(Path(folder) / "machine", build(Path(folder)))
+            began, readings = time.time(), []
+            machine.set_skew(100)
+            for step in machine.correct_clock, partial(machine.step_clock, 0, 60, -3), machine.correct_clock:
+                step()
+                before = time.time() - began
+                readings.append((before, int(subprocess.check_output(["date", "+%s%3N"], env=os.environ | machine.environment)), time.time() - began))
+            for (before, timestamp, after), error in zip(readings, (100, 97, 100)):
+                self.assertTrue(before - 0.003 <= machine.true_time(timestamp, began) <= after)
+                self.assertAlmostEqual(timestamp / 1000 - began - machine.true_time(timestamp, began), error, delta=0.003)
+            self.assertFalse(machine.step_clock(30, 10, 3))
 
     def test_a_wiped_server_may_refuse_until_it_has_joined_again(self):
         self.assert_narrow(refused_retry, {15}, {"server": "R1"}, {"what": "old"}, {"lost_at": 5}, {"joined_at": 25})

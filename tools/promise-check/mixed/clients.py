@@ -165,7 +165,7 @@ class Operator:
 
     def join(self, room: str, via: Iterable[Server], until: str) -> Line:
         call, answer = self.call(room, "join?stream=false", {"user": self.id, "via": [it.name for it in via], "until": until}, 60)
-        return self.note("join", call, room=room, status={key: answer.get(key) for key in ("stage", "basis", "chosen_by", "event_id", "state_hash", "error")})
+        return self.note("join", call, room=room, status={key: answer.get(key) for key in ("stage", "basis", "chosen_by", "event_id", "state_hash", "error", "maybe_saved")})
 
     def present(self, room: str, inline: bool = False, **more: Any) -> tuple[Line, Any]:
         call, answer = self.call(room, "state" + query(inline=str(inline).lower()))

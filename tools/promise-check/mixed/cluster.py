@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
+from . import machine
 from .record import Line
 
 API, FEDERATION, LOCAL, CLIENT = "/_roomstate/v1", 8448, 8228, 8008
@@ -39,6 +40,7 @@ class Cluster:
         self.lock = threading.Lock()
         self.record: list[Line] = []
         self.cuts: dict[int, list[str]] = {}
+        self.preloaded = machine.build(folder)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         rules = "".join(f"meta skgid {20000 + n} snat to 127.0.{n}.1\n" for n in range(1, 40))
         self.nft(f"table ip sources {{\nchain out {{\ntype nat hook postrouting priority 100;\n{rules}}}\n}}\n")
@@ -87,8 +89,7 @@ class Server:
         self.flags: list[str] = []
         self.witnesses: Sequence[Server] = []
         self.process: subprocess.Popen[bytes] | None = None
-        self.skew = 0
-        self.environment: dict[str, str] = {}
+        self.program, self.machine = cluster.program, machine.Machine(cluster.folder / f"machine-{label}", cluster.preloaded)
         self.key.parent.mkdir(parents=True)
         subprocess.run([cluster.program, "key", self.key, "--name", self.name, "--add-to", cluster.folder / "keys.json"], check=True, capture_output=True)
 
@@ -106,10 +107,10 @@ class Server:
             log.write(f"--- started at {self.cluster.now()}\n".encode())
             log.flush()
             self.process = subprocess.Popen(
-                [self.cluster.program, "serve", "--trial", "--name", self.name, "--listen", self.name, "--api-listen", f"{self.address}:{LOCAL}",
+                [self.program, "serve", "--trial", "--name", self.name, "--listen", self.name, "--api-listen", f"{self.address}:{LOCAL}",
                  f"--set=client.listen={self.address}:{CLIENT}", f"--set=client.registration_token={self.registration_token}",
                  "--data", self.data, "--signing-key", self.key, *returned, *self.flags],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=20000 + self.number, env=os.environ | self.environment)
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=20000 + self.number, env=os.environ | self.machine.environment)
 
     def send_signal(self, how: int) -> None:
         assert self.process, f"{self.label} does not run"

@@ -47,21 +47,40 @@ class Excuses(Evidence):
     def joins(self, server: str, room: str) -> list[Line]:
         return [it for it in self.of("member", "join") if (it["server"], it["room"], it.get("change", "join")) == (server, room, "join")]
 
-    # A join that gets 502 may be saved all the same, and so may the operator's that gets no answer: promise 130.
+    # A join by the local API may be saved if it gets no answer, or a 502 that lists it as `maybe_saved`: promise 130. Its caller must ask again.
+    # A Matrix client's has no excuse, since its server promises it the room with a later sync.
 
     def join_failed_but_was_saved(self, user: str, room_id: str) -> bool:
         room, server = self.rooms[room_id], user.split("@")[1]
-        joined = {key: room.events[name] for (kind, key), name in room.state.items()
+        joined = {key: name for (kind, key), name in room.state.items()
                   if kind == MEMBER and key.endswith(":" + self.servers[server]["name"]) and room.events[name]["item"][3] == "join"}
         if list(joined) != [self.user_id(user)]:
             return False
-        made = joined[self.user_id(user)]["at"]
+        made = room.events[join := joined[self.user_id(user)]]["at"]
         since = [it for it in self.joins(server, room_id) if it["t1"] >= made]
         has_failed = (since and since[0]["t0"] - 0.002 <= made and all(it["code"] != 200 for it in since)
-                      and (since[0]["code"] == 502 or since[0]["code"] == "silent" and "status" in since[0]))
+                      and all("status" in it for it in since if it["code"] in (502, "silent"))
+                      and (since[0]["code"] == "silent" or since[0]["code"] == 502 and join in (since[0]["status"].get("maybe_saved") or ())))
         claims_nothing = any(it.get("final") and (it["server"], it["room"]) == (server, room_id) and (it["code"] == 404 or it["caught_up"] is False)
                              for it in self.of("present"))
-        return self.excuse("a join got 502 and was saved", has_failed and claims_nothing)
+        return self.excuse("a failed join of the local API was saved", has_failed and claims_nothing)
+
+    # State resolution orders two ordinary changes of one entry by their timestamps, even if one descends from the other. So a change that is
+    # made after a clock was set back can lose, in any merge, to the one that it had replaced. Synapse's states are the same: promise 8.
+
+    def outdates(self, room: str, earlier: str | None, later: str | None) -> bool:
+        events = self.rooms[room].events
+        return earlier in events and later in events and events[earlier]["at"] < events[later]["at"] and events[earlier]["ts"] >= events[later]["ts"]
+
+    def write_lost_to_a_later_timestamp(self, room: str, shown: str | None, wanted: str) -> bool:
+        return self.excuse("a change lost to an earlier one with a later timestamp", self.outdates(room, shown, wanted))
+
+    def membership_may_be_back(self, room_id: str, user: str, at: float, *memberships: str) -> bool:
+        """Whether the user's last membership at that time has an earlier timestamp than one of these, which came before it."""
+        room = self.rooms[room_id]
+        last = max((it for it in room.lines[user] if room.events[it]["at"] <= at), key=lambda it: room.events[it]["at"], default=None)
+        return self.excuse("a change lost to an earlier one with a later timestamp", last and room.events[last]["item"][3] != "ban" and any(
+            room.events[it]["item"][3] in memberships and self.outdates(room_id, it, last) for it in room.lines[user]))
 
     # Servers merge their heads by themselves, also after the clients have stopped.
 
@@ -161,14 +180,6 @@ class Excuses(Evidence):
             return all(it["t1"] > present["t1"] for it in known) and any(cut["t0"] <= made and it["copied"] <= made and it["t0"] <= cut["t1"] for cut in cuts for it in losses)
         return self.excuse("a replica lost what it alone had", all(was_only_here(name) for name, bit in self.rooms[room].bit.items() if bits & bit))
 
-    def room_went_with_its_disk(self, join: Line) -> bool:
-        """Whether nobody holds a room, whose maker has lost its only disk within 30 s of a join, and the newcomer has never shown any of it."""
-        makers = [it["server"] for it in self.of("create", good=True) if it["room"] == join["room"]]
-        stand_in = [MEMBER, join["target"], "leave"]
-        had_it = any(it[1:] != stand_in for line, room, items in self.seen if (line["server"], room) == (join["server"], join["room"]) for it in items)
-        return self.excuse("a room went with its only disk", join["change"] == "join" and not self.rooms[join["room"]].events and not had_it
-                           and any(self.kept_no_copies(it, join["room"], join["t1"]) and self.lost_disk(it, join["t1"], join["t1"] + 30) for it in makers))
-
     def is_only_on_passers_by(self, server: str, room_id: str, name: str | None) -> bool:
         """Whether a server without replicas was put back to before an event without copies, and all that hold it whole had no user in the room
         at that time, nor at the loss, and have none now. It cannot know of them."""
@@ -216,11 +227,11 @@ class Excuses(Evidence):
         return self.excuse("content went with its only disk", not could_catch_up and all(
             it["server"] == home or self.kept_no_copies(it["server"], room, it["t1"]) for it in showings))
 
-    # A wiped server without replicas knows no room until it has joined again: promise 19.
+    # A wiped server without replicas knows no room until it has joined again: promise 19. Until its loss is accepted, it must say that it cannot tell: promise 99.
 
     def forgot_room(self, server: str, knew_at: float, refusal: Line) -> bool:
-        wipes = [it["t0"] for it in self.disks if it["servers"] == [server] and it["what"] == "empty" and knew_at <= it["t0"] <= refusal["t1"]]
-        if not wipes or self.servers[server]["role"] == "replica" or refusal["code"] not in (403, 404):
+        wipes = [it["t0"] for it in self.disks if it["servers"] == [server] and it["what"] == "empty" and knew_at <= it["t0"] and it["accepted"] <= refusal["t1"]]
+        if not wipes or self.servers[server]["role"] == "replica" or refusal["code"] not in (403, 404) or self.is_in_open_loss(server, refusal):
             return False
         is_back = any(it["code"] == 200 and max(wipes) < it["t1"] <= refusal["t0"] for it in self.joins(server, refusal["room"]))
         return self.excuse("a wiped server had not joined again", not is_back)
@@ -264,10 +275,14 @@ class Excuses(Evidence):
         is_members = self.has_been_member(refusal["server"], refusal["room"])
         return self.excuse("a member's refusal named its event", is_members and refusal["code"] == 403 and kept == {refusal["event"]})
 
-    # A member gives a redaction late if it had to wait for its witnesses, and says `limited`: promise 45.
+    # Promise 45 asks for order only of an answer that does not say `limited`. A member gives a redaction late if it had to wait for its
+    # witnesses, and early if its target lay in a gap.
 
-    def is_late_redaction(self, sync: Line, room: str, kind: str) -> bool:
-        return self.excuse("a member gave a redaction late", kind == REDACTION and sync["rooms"][room]["limited"] and self.has_been_member(sync["server"], room))
+    def is_late_beside_a_redaction(self, sync: Line, room: str, late: list[Any]) -> bool:
+        answer, (name, kind, _, value) = sync["rooms"][room], late
+        is_erased_target = not value and any(it[1:] == [REDACTION, None, name] for it in answer["items"][:answer["items"].index(late)])
+        return self.excuse("a member gave a redaction or its erased target late",
+                           (kind == REDACTION or is_erased_target) and answer["limited"] and self.has_been_member(sync["server"], room))
 
     # Pages have events in the order of their arrival, so a heal can put older ones after one's own.
 

@@ -14,7 +14,7 @@ from .cluster import API
 from .record import Line
 from .stage import Stage
 
-FAULTS = ["kill", "restart", "pause", "cut", "one-way", "loss", "replica-disk", "lone-old", "lone-empty", "member-old", "member-empty", "promote", "kill-many", "stumble"]
+FAULTS = ["kill", "restart", "pause", "cut", "one-way", "loss", "replica-disk", "lone-old", "lone-empty", "member-old", "member-empty", "promote", "kill-many", "stumble", "clock-step", "slow-disk"]
 
 
 class Faults(Stage):
@@ -54,6 +54,41 @@ class Faults(Stage):
         with self.cluster.cut(what, side, others, what != "one-way", match):
             self.calm.wait(rng.choice((3, 8, 15, 15, self.args.longest)))
 
+    def clock_fault(self, rng: random.Random, servers: list[Home]) -> None:
+        """A clock jumps forwards or backwards, and is later corrected."""
+        server, seconds, duration = rng.choice(servers), rng.choice((3, 20, 90, 300, 3600)) * rng.choice((-1, 1)), rng.choice((3, 10, 25, 70))
+        if self.calm.wait(rng.uniform(1, 8)):
+            return
+        began = self.cluster.now()
+        if server.machine.step_clock(began, duration, seconds):
+            line = self.cluster.note("fault", what="clock-step", servers=[server.label], seconds=seconds, t0=began)
+            self.calm.wait(duration)
+            server.machine.correct_clock()
+            line["t1"] = self.cluster.now()
+
+    def slow_disk_fault(self, rng: random.Random, servers: list[Home]) -> None:
+        """Each sync is slow for a while, or hangs until the fault ends."""
+        server, ms = rng.choice(servers), rng.choice((10, 50, 400, 60000))
+        if self.calm.wait(rng.uniform(2, 12)):
+            return
+        line = self.cluster.note("fault", what="slow-disk", servers=[server.label], ms=ms)
+        server.machine.set_sync_ms(ms)
+        self.calm.wait(rng.choice((3, 8, 15)))
+        server.machine.set_sync_ms(0)
+        line["t1"] = self.cluster.now()
+
+    def upgrade(self, rng: random.Random) -> None:
+        """Each server in turn comes back on the new program, while the other faults go on. So older copies of its folder may follow."""
+        for server in rng.sample(self.everybody, len(self.everybody)):
+            self.calm.wait(self.args.seconds / 30)
+            server.program = self.cluster.program  # if another fault holds it, that one's restart is the upgrade
+            with server.busy:
+                line = self.fault("upgrade", server)
+                server.stop(rng.choice((signal.SIGTERM, signal.SIGKILL)))
+                self.start(rng, server)
+                server.wait("/health")
+                line["t1"] = self.cluster.now()
+
     def disk_fault(self, rng: random.Random, servers: list[Home], kinds: list[str]) -> None:
         """Takes a backup, or copies a folder while its server is stopped by a signal, and later puts it back, or empties it."""
         server, what, copy = rng.choice(servers), rng.choice(kinds), self.args.out / f"copy-{threading.get_ident()}"
@@ -65,7 +100,7 @@ class Faults(Stage):
             call, archive = server.call("GET", f"{API}/backup", raw=True)
             if call["code"] == 200 and rng.random() < 0.5:
                 copy.mkdir(0o700)
-                subprocess.run(["tar", "-x", "-C", copy], input=archive, check=True)
+                subprocess.run(["tar", "-x", "--touch", "-C", copy], input=archive, check=True)
             else:
                 server.send_signal(signal.SIGSTOP)
                 time.sleep(0.2)
@@ -77,12 +112,14 @@ class Faults(Stage):
             line = self.fault(what, server)
             line["copied"] = copied if what == "old" else 0
             server.stop()
+            line["stopped"] = self.cluster.now()
             shutil.rmtree(server.data)
             if what == "old":
                 copy.rename(server.data)
             self.start(rng, server)
             server.wait("/health")
             line["ready"] = (what == "empty" and server.role != "replica") or self.await_recovery(server)
+            self.calm.wait(rng.choice((0, 2, 6)))  # clients meet the open loss
             line["accepted"] = self.cluster.now()
             self.persist(lambda: server.call("POST", f"{API}/losses/accept", {})[0])
             if server.role != "replica":

@@ -27,7 +27,8 @@ class Moderation(Excuses):
                 earlier = [it for it in events if it[0] <= line["t1"] - 0.002]
                 own = [it for it in earlier if it[2] == sender][-1:]
                 stands = own and own[0][1] in wanted[line["change"]] or line["change"] == "leave" and (not own or any(it[2] != sender and not self.rooms[line["room"]].precedes(it[3], own[0][3]) for it in earlier))
-                self.check(149, "an acknowledged join or leave is made", made or stands or self.room_went_with_its_disk(line), line, earlier=earlier[-2:])
+                self.check(149, "an acknowledged join or leave is made", made or stands
+                           or self.membership_may_be_back(line["room"], line["target"], line["t1"], *wanted[line["change"]]), line, earlier=earlier[-2:])
             elif line["code"] in (400, 403, 404):
                 self.check(24, "a refused membership is not made", not made, line, made=made)
         for (room_id, user), events in lines.items():
@@ -52,7 +53,8 @@ class Moderation(Excuses):
             if asked and asked[0]["change"] == "join" and asked[0]["code"] == 200 and asked[0]["t1"] <= line["t0"] and not self.lost_disk(line["server"], asked[0]["t0"], line["t1"]):
                 joins = [it for it in sorted(lines[line["room"], user]) if it[1] == "join" and it[0] <= asked[0]["t1"]][-1:]
                 is_removed = any(it[1] != "join" and it[2] != user and it[1] != "invite" and it[0] <= line["t1"] and not (joins and room.precedes(it[3], joins[0][3])) for it in lines[line["room"], user])
-                self.check(50, "a user who has joined may talk", line["code"] not in (403, 404) or is_removed, line, joined=asked[0]["t1"])
+                self.check(50, "a user who has joined may talk", line["code"] not in (403, 404) or is_removed
+                           or self.membership_may_be_back(line["room"], user, line["t1"], "leave", "invite"), line, joined=asked[0]["t1"])
         for line in self.of("member"):
             if line["change"] == "join" and line["user"][0] == "c" and line["room"] in self.rooms:
                 last = [it for it in sorted(lines[line["room"], line["target"]]) if it[0] <= line["t0"]][-1:]
@@ -146,4 +148,6 @@ class Moderation(Excuses):
                     has_joined_since = any(room.events[it]["item"][3] == "join" and room.events[it]["at"] <= line["t1"] and not room.precedes(it, name) for it in room.lines[self.user_id(user)])
                     is_excused = self.was_removed(line | {"room": room_id}) or self.lost_disk(line["server"], line["t1"], NEVER)
                     may_read = has_joined_since and room_id not in self.hidden or "join" in self.memberships_before(room_id, name, user)
-                    self.check(150, "users read only what they may", is_excused or may_read or self.read_under_an_uncopied_join(line, room_id), line, room_id=room_id, event=name)
+                    times = [room.events[name]["at"]] + [line["t1"]] * (room_id not in self.hidden)
+                    self.check(150, "users read only what they may", is_excused or may_read or self.read_under_an_uncopied_join(line, room_id)
+                               or any(self.membership_may_be_back(room_id, self.user_id(user), at, "join") for at in times), line, room_id=room_id, event=name)

@@ -118,7 +118,7 @@ class Loads(Stage):
                 body = {"user": user.id, "via": [it.name for it in rng.sample(self.residents, 2)], "until": "verified"}
                 call, answer = Operator(user.server).call(room, "join?stream=false", body, 60)
                 user.note("member", call | {"code": 502} if answer.get("error") and call["code"] == 200 else call, room=room, change="join", target=user.id,
-                          status={key: answer.get(key) for key in ("stage", "event_id", "error", "withdrawn")})
+                          status={key: answer.get(key) for key in ("stage", "event_id", "error", "withdrawn", "maybe_saved")})
             elif user.member(room, change, via=self.makers[room].name)["code"] == 200 and rng.random() < 0.5:
                 user.joined_rooms()
         self.rest(rng, 4)

@@ -11,11 +11,11 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .clients import Home, event_id, item
-from .cluster import API
+from .clients import Home, User, event_id, item
+from .cluster import API, query
 from .faults import FAULTS, Faults
 from .loads import LOADS, Loads
-from .record import Line
+from .record import MEMBER, Line
 
 
 class Run(Loads, Faults):
@@ -42,15 +42,19 @@ class Run(Loads, Faults):
         lanes *= self.args.lanes
         lanes += [(self.disk_fault, self.replicas, ["old", "empty"] * ("replica-disk" in faults))] * (1 + ("copies=2" in self.args.set))
         lanes += [(self.disk_fault, group, [it.split("-")[1] for it in faults if it.startswith(name)]) for name, group in (("lone", self.lones), ("member", self.members))]
+        lanes += [(self.clock_fault, self.targets[n::3] * ("clock-step" in faults)) for n in range(3)]
+        lanes.append((self.slow_disk_fault, self.targets * ("slow-disk" in faults)))
         writers += [self.spawn(*lane, until=calm) for lane in lanes if lane[-1]]
+        writers += [self.spawn(self.upgrade)] if self.args.upgrade_from else []
         time.sleep(self.args.seconds)
         calm.set()
         for thread in writers:
             thread.join()
-        self.cluster.note("calm")
+        calmed = self.cluster.note("calm")["t0"]
         time.sleep(self.args.quiet)  # a request would load an idle room, and so hide that it has stayed behind
         self.each(lambda room: self.each(lambda server: server.op.present(room, first=self.args.quiet >= 40), self.servers), self.rooms)
         self.converge(120)
+        self.await_failed_joins(calmed + self.args.quiet + 120)
         last = [(server.a, room, self.txn()) for server in self.servers for room in self.rooms[:3]]
         self.each(lambda it: self.persist(lambda: it[0].send(*it[1:]), 20), last)
         self.converge(20)
@@ -73,6 +77,19 @@ class Run(Loads, Faults):
             time.sleep(2)
         self.cluster.note("converged", open=open_rooms, seconds=seconds)
 
+    def await_failed_joins(self, deadline: float) -> None:
+        """A client's join that has failed, although a contact took it, has the same two minutes to bring its room."""
+        users = {user.label: user for server in self.everybody for user in (server.b, server.c)}
+        last = {(it["user"], it["room"]): it for it in list(self.cluster.record)
+                if it["kind"] == "member" and it["change"] in ("join", "leave") and "status" not in it and it["code"] in (200, 502, 503, 504, "silent")}
+
+        def is_awaited(user: User, room: str) -> bool:
+            entries = [it.op.call(room, "entry" + query(type=MEMBER, state_key=user.id, inline="false"))[1].get("event") for it in self.servers]
+            return any(it and it["content"].get("membership") == "join" for it in entries) and room not in (user.joined_rooms()["rooms"] or ())
+        awaited = [(users[user], room) for (user, room), it in last.items() if user in users and it["change"] == "join" and it["code"] != 200]
+        while (awaited := [it for it in awaited if is_awaited(*it)]) and self.cluster.now() < deadline:
+            time.sleep(2)
+
     def read_all(self, server: Home, tokens: list[str], aliases: list[str]) -> None:
         self.read_accounts(server, tokens, aliases)
         for user in server.a, server.b, server.c:
@@ -93,7 +110,7 @@ class Run(Loads, Faults):
 
     def truth(self, room: str) -> None:
         """The residents' exports, and the offline resolution of them all."""
-        skews = {it.name: it.skew for it in self.everybody}
+        machines = {it.name: it.machine for it in self.everybody}
         events: dict[str, Line] = {}
         for server in self.everybody:
             call, data = server.op.call(room, "export", raw=True)
@@ -110,7 +127,8 @@ class Run(Loads, Faults):
         answers, final = {it.get("event_id"): it for it in resolve("--all")}, resolve("--with-state")[0]
         self.cluster.note("truth", room=room, heads=final.get("heads"), state_hash=final.get("state_hash"), state=final.get("state", []), events={
             name: {"item": item(it, name), "sender": it["sender"], "prev": it["prev_events"], "auth": it["auth_events"], "reason": it["content"].get("reason"), "hash": it["hashes"]["sha256"][:12],
-                   "at": round(it["origin_server_ts"] / 1000 - self.cluster.began - skews[it["sender"].split(":", 1)[1]], 3), **{key: answers.get(name, {}).get(key) for key in ("status", "state_hash")}}
+                   "at": machines[it["sender"].split(":", 1)[1]].true_time(it["origin_server_ts"], self.cluster.began), "ts": it["origin_server_ts"],
+                   **{key: answers.get(name, {}).get(key) for key in ("status", "state_hash")}}
             for name, it in events.items()})
 
     def search_disks(self) -> None:
@@ -137,7 +155,8 @@ def add_options(parser: argparse._ArgumentGroup) -> None:
     parser.add_argument("--slow-disk", action="store_true", help="make every fsync slow")
     parser.add_argument("--lanes", type=int, default=1, help="how many times as many kills, pauses and cuts go on at once")
     parser.add_argument("--quiet", type=int, default=0, help="seconds without requests after the faults. With 40, all must then agree at once")
-    parser.add_argument("--skew", type=int, default=0, help="each server's clock is wrong by up to so many seconds. It needs libfaketime")
+    parser.add_argument("--skew", type=int, default=0, help="each server's clock is wrong by up to so many seconds")
+    parser.add_argument("--upgrade-from", type=Path, metavar="FOLDER", help="the servers start on the roomstate in this folder, and are upgraded during the faults")
     parser.add_argument("--focus", default="RSMDV", help="the first letters of the servers that are killed, paused and cut off")
     parser.add_argument("--longest", type=int, default=45, help="the seconds of the longest kill, pause or cut")
     parser.add_argument("--pace", type=float, default=1, help="how many times as fast the writers are")

@@ -4,14 +4,12 @@ from __future__ import annotations
 
 import argparse
 import random
-import subprocess
 import threading
 import time
 import traceback
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 from .clients import NUMBERS, Home, User
@@ -23,8 +21,6 @@ class Stage:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.rng, self.calm, self.over = args, random.Random(args.seed), threading.Event(), threading.Event()
         self.cluster = cluster = Cluster(args.bin, args.out)
-        if args.slow_disk:
-            subprocess.run(["gcc", "-shared", "-fPIC", "-o", args.out / "slow_disk.so", Path(__file__).with_name("slow_disk.c")], check=True)
         self.replicas = [Home(cluster, f"R{n}", "replica") for n in (1, 2, 3)]
         self.lones = [Home(cluster, f"S{n}", "lone") for n in (1, 2, 3)]
         self.members = [Home(cluster, "M1", "member"), Home(cluster, "M2", "member"), Home(cluster, "D1", "default")]
@@ -35,11 +31,11 @@ class Stage:
         for server in self.everybody:
             server.flags += ["--set=threads=2", *(f"--set={it}" for it in args.set)]
             if args.slow_disk:
-                server.environment = {"LD_PRELOAD": str(args.out / "slow_disk.so")}
-            elif args.skew:
-                server.skew = self.rng.randint(-args.skew, args.skew)
-                server.environment = {"LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-                                      "FAKETIME": f"{server.skew:+}", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+                server.machine.add_jitter()
+            if args.skew:
+                server.machine.set_skew(self.rng.randint(-args.skew, args.skew))
+            if args.upgrade_from:
+                server.program = args.upgrade_from.resolve() / "roomstate"
             if args.rooms <= 64 and not args.keep_loaded:
                 server.flags += ["--set=limits.rooms_kept_loaded=2", "--set=limits.idle_room_ms=1500"]
         for server in self.replicas:
@@ -116,7 +112,7 @@ class Stage:
         plans = [(self.residents[(n * 2 + n // 3 + 3 * self.args.replica_members) % 6], self.rng.choice((10, 11, 12, 12, 12)) if n else 12, self.args.crowd * (n == 0)) for n in range(self.args.rooms)]
         self.rooms = self.each(lambda plan: self.make_room(*plan), plans)
         self.cluster.note("set up", rooms=self.rooms, began=self.cluster.began, versions=self.versions, makers={room: it.label for room, it in self.makers.items()},
-                          servers={it.label: {"name": it.name, "role": it.role, "skew": it.skew, "witnesses": [w.label for w in it.witnesses]} for it in self.everybody})
+                          servers={it.label: {"name": it.name, "role": it.role, "skew": it.machine.skew, "witnesses": [w.label for w in it.witnesses]} for it in self.everybody})
 
     def levels(self, maker: Home, version: int) -> Line:
         users = {user.id: 50 for it in self.servers for user in (it.a, it.op) if user is not maker.a}
