@@ -27,6 +27,12 @@ groups:
         expr: roomstate_waiting_events + roomstate_parked_events > 0
         for: 1h
         labels: { severity: ticket }
+      - alert: RoomstateEventsDoNotArrive
+        expr: roomstate_queues_behind_gaps > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: A Matrix server drops your users' events until you cross a gap. Name a server to follow in `assume.from`.
       - alert: RoomstateNoNotaryInReach
         expr: roomstate_rooms_without_notary_in_reach > 0
         for: 15m

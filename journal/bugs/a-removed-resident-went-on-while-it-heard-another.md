@@ -18,7 +18,8 @@ A refusal also had no end if its server had left behind the gap. A user whose ow
 ## What remains
 
 A user who is promoted behind the gap can kick ours while the promoter's server is down. Only a server without power then refuses us, and sends go on. The server says `caught_up: false`, and names that Synapse in `refused_by`.
-`resident-that-a-new-moderator-has-removed-behind-a-gap-acknowledges-nothing` is expected to fail.
+`resident-that-a-new-moderator-has-removed-behind-a-gap-acknowledges-nothing` is a stated limit.
+A stock Synapse 1.167.1 that was kicked during an outage does the same: its user's message gets 200, and nobody sees it.
 
 Synapse gives a removed server no event, so the promotion cannot be fetched. Any member can answer 403, and send a kick that cites power levels which it never hands over. That is all that the honest server shows.
 Stopping for it would let any stranger in the room silence our users while a moderator's server is down, which `matrix_servers::a_refusal_of_a_gap_stops_nothing_whether_its_server_has_power_or_is_joining_or_gone` forbids.

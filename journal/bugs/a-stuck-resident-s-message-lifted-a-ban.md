@@ -46,7 +46,7 @@ That server is asked for its state at [up to four events](unasked-events-lifted-
 
 After a routine purge, [a plain member could make all three questions fail](unasked-events-lifted-bans.md), and so silence our users. A fourth question closed only a part of that. An attack that had been stopped must not succeed, so the refusal went.
 
-**Still open.** `message-behind-a-purged-gap-arrives-or-is-refused`. What follows shows why the message cannot be carried over.
+**A limit.** `message-behind-a-purged-gap-arrives-or-is-refused`. The message [stays owed until the gap is crossed](../carrier.md#behind-a-gap), and an alert names the cure. What follows shows why the message cannot be carried over.
 
 **What failed.** Synapse fetches the parents of a pushed event only if that is deeper than its purge, and nothing checks a depth. So we made the [dummy event that cites a dropped one](events-whose-parents-synapse-had-purged-never-arrived.md)
 deeper than that server's waiting events, unless a demotion waited. The message arrived. But a model that attacked the fix had Synapse's merge undo a join, a ban and an invite: the search for demotions skips some servers,

@@ -16,5 +16,5 @@ It was undone with [the rule that it rested on](late-events-let-a-banned-server-
 
 **Cost.** An old state may be recalled, once for each such join and removal.
 
-**Still open.** In a restricted room a withheld join needs no outdated rule, only another user of the same server to authorise it. An honest server writes the same when its user joins again beside the kick.
-`kick-outlasts-a-withheld-join-in-a-restricted-room` is expected to fail.
+**A limit.** In a restricted room a withheld join needs no outdated rule, only another user of the same server to authorise it. An honest server writes the same when its user joins again beside the kick.
+`kick-outlasts-a-withheld-join-in-a-restricted-room` shows it. Matrix's resolution has that user as joined, and a server reads by its state.

@@ -12,4 +12,4 @@
 
 **Cost.** More repeats beside an event that is never stored.
 
-**Still open.** By reading, a hole that consists only of events which are not ours to send is not seen.
+**Since then,** [Synapse is asked for its timeline](../confirming-deliveries.md), which shows an outlier directly. This rule remains for a server without a user, which Synapse does not tell. By reading, it misses a hole that consists only of events which are not its to send.

@@ -6,7 +6,9 @@
 
 **Cause.** Synapse fetches no parents for a pushed event that is less deep than its purge. Only the crossing of a gap cited such events, and only the last of them.
 
-**Fix.** A dummy event cites the oldest event that a follower has dropped three times, if that follower has built deeper. Synapse fetches it as a parent, and takes the later ones as they are repeated.
+**Fix.** [A carrier](../carrier.md) fetches such an event in. The rest of this page is about the dummy events that it has replaced.
+
+A dummy event cited the oldest event that a follower had dropped three times, if that follower has built deeper. Synapse fetches it as a parent, and takes the later ones as they are repeated.
 
 **Test.** The scenario `events-whose-parents-synapse-has-purged-arrive`, and `roomstate-lab interop --only under-load`.
 
@@ -27,7 +29,7 @@ A model that read this fix suspected that a hostile source could use it. It coul
 Now each state that we had on coming to a gap must have the ban, or allow it as one that is new: `source-has-no-lifted-ban-renewed`. We could not get a demoted moderator's backdated ban renewed even before, and `source-has-no-backdated-ban-renewed` keeps that so.
 A source can still leave out an unban that lies within the gap.
 
-**Still open.** If none of our users may ban, or the merge would reset anything else: `message-of-a-plain-user-arrives-although-its-merge-would-lift-a-ban`.
+**A limit.** If none of our users may ban, or the merge would reset anything else: `message-of-a-plain-user-arrives-although-its-merge-would-lift-a-ban`.
 The event's parents are signed, Synapse merges whatever it puts in the timeline, and a new event would double the message. So either the entry or the delivery is lost.
 
 ## If Synapse's users only read, or ours have left
@@ -48,6 +50,6 @@ We had written the same of a muted user, but Synapse takes such a user's members
 **What was undone.** A user who had been muted since sent the dummy event on the old parents, like one who has left. One who had left and could not speak there either left a second time, with the greater depth.
 Both delivered, but [both lifted bans on Synapse](unasked-events-lifted-bans.md), which is worse.
 
-**Still open.** The scenarios `muted-user-s-events-whose-parents-synapse-has-purged-arrive` and `reader-s-leave-whose-parents-synapse-has-purged-arrives`.
+**Fixed by the carrier,** which needs no user. The scenarios are `muted-user-s-events-whose-parents-synapse-has-purged-arrive` and `reader-s-leave-whose-parents-synapse-has-purged-arrives`.
 
-So is a reader who stays: `reader-s-events-whose-parents-synapse-has-purged-arrive`. All that it may send is another join, and [a needless join undoes a concurrent kick](a-join-that-nobody-asked-for-undid-a-kick.md).
+It also serves a reader who stays: `reader-s-events-whose-parents-synapse-has-purged-arrive`. All that it may send is another join, and [a needless join undoes a concurrent kick](a-join-that-nobody-asked-for-undid-a-kick.md).

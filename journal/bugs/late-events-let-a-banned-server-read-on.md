@@ -53,4 +53,4 @@ Its user is then joined in every state, and nobody has removed that user. The sc
 `a_ban_by_a_moderator_whom_both_sides_demote_shuts_no_server_out`, `a_user_whose_kick_a_reset_has_undone_stays_when_its_inviter_leaves`,
 `an_acl_that_was_lifted_does_not_come_back_when_resets_drop_both` and `a_local_moderator_s_kick_that_its_ban_defeats_shuts_no_server_out`.
 
-`acl-outlasts-a-demotion-that-renews-nothing` shows the ACL that a reset drops, and is expected to fail.
+`acl-outlasts-a-demotion-that-renews-nothing` shows the ACL that a reset drops. It is a stated limit: no resolved state has that ACL, and the first attempt above shows what obeying it costs.

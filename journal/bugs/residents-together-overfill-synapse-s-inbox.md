@@ -6,6 +6,6 @@
 
 **Cause.** Each resident keeps 50 events under way, so three or more pass the 100 at which Synapse prunes its inbox. It makes outliers around the holes, and `GET /event` shows those as delivered.
 
-**Fix.** None has been tried. The residents could share the 50, or confirm by a request that Synapse refuses for an outlier.
+**Fix.** [Events are confirmed by requests that leave outliers out](../confirming-deliveries.md), so those are sent again.
 
-**Test.** The scenario `synapse-gets-a-backlog-of-several-residents`, which is expected to fail.
+**Test.** The scenario `synapse-gets-a-backlog-of-several-residents`.

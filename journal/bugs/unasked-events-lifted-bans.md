@@ -25,5 +25,5 @@ The kick shows an old date. A creator who joins again and changes the levels at 
 
 ## What remains
 
-The dummy event for a last user who has left, and the one for a user who may still speak, are judged against our own parents too. The tester saw the latter lift such a ban, also before that fix: `speaking-user-s-late-dummy-lifts-no-ban`.
-A mend to try is to compare with the state at the follower's extremities.
+Nothing of the first two. The dummy events for a last user who had left, and for a user who could still speak, were judged against our own parents too, and the latter lifted such a ban: `speaking-user-s-late-dummy-lifts-no-ban`.
+[The carrier](../carrier.md) has replaced them all, and is judged by the state at the follower's extremities. It also delivers a muted user's events and a reader's leave.

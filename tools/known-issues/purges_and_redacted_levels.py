@@ -101,6 +101,7 @@ def member_sends_redacted_power_levels_again():
             "Synapse keeps the redacted power levels")
 
 
+@must_hold
 def muted_user_s_events_whose_parents_synapse_has_purged_arrive(events_default=0):
     """While Synapse is down, Ada changes her name three times. While her server is down, Sam mutes everybody, and Synapse goes on and
     purges, which leaves it no gap. In the control nobody is muted."""
@@ -119,6 +120,7 @@ def muted_user_s_events_whose_parents_synapse_has_purged_arrive(events_default=0
     eventually(60, lambda: require((count := sum(map(home.has, sent))) == 3, f"Synapse has {count} of her 3 names"))
 
 
+@must_hold
 def reader_s_events_whose_parents_synapse_has_purged_arrive():
     """The same if she could never speak there, but for the control."""
     muted_user_s_events_whose_parents_synapse_has_purged_arrive(0 if CONTROL else 50)
@@ -250,6 +252,7 @@ def renewal_of_levels_undoes_no_demotion_by_a_creator():
     throughout(5, check)
 
 
+@must_hold
 def reader_s_leave_whose_parents_synapse_has_purged_arrives():
     """In a room in which only moderators may speak, Ada leaves while Synapse is down. While her server is down, Synapse goes on and
     purges. In the control everybody may speak."""

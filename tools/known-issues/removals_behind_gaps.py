@@ -2,9 +2,10 @@
 from lib.federation import API, BUSY, Server
 from lib.gaps import Home, await_event, await_state, start_together
 from lib.joins import try_send
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, require, run, set_up, stated_limit, within
 
 
+@stated_limit
 def resident_that_a_new_moderator_has_removed_behind_a_gap_acknowledges_nothing():
     """A has not chosen the Synapse S, whose user has no power. Behind a gap the room's administrator, on another Synapse, promotes that
     user, who kicks A's only one. That other Synapse goes down. A message must be refused, or arrive. In the control nobody is kicked."""

@@ -3,7 +3,16 @@ import time
 
 from lib.federation import Server, restart_all
 from lib.hostile import KEPT_BY_REDACTION, Hostile, canonical, event_id, now_ms
-from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
+from lib.scenarios import (
+    CONTROL,
+    must_hold,
+    require,
+    run,
+    set_up,
+    stated_limit,
+    throughout,
+    within,
+)
 
 AUTHORISER = "join_authorised_via_users_server"
 KEPT_BY_REDACTION["m.room.member"].append(AUTHORISER)
@@ -91,6 +100,7 @@ def acl_outlasts_its_moderator_s_demotion():
     outlasts_demotion(deny)
 
 
+@stated_limit
 def acl_outlasts_a_demotion_that_renews_nothing():
     """The same, but nobody sends the ACL again, as after a demotion on Synapse."""
     outlasts_demotion(deny, renew_bans=False)
@@ -176,6 +186,7 @@ def kick_outlasts_a_withheld_join_and_a_leave():
     kick_outlasts(with_leave=True)
 
 
+@stated_limit
 def kick_outlasts_a_withheld_join_in_a_restricted_room():
     """The first user leaves a message waiting for its own change of profile, which the second authorises before it leaves.
     It is kicked, and somebody else delivers the change. In the control it is banned instead."""

@@ -3,11 +3,12 @@ import time
 
 from lib.federation import API, Server, require_alike
 from lib.gaps import Home, start_together
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 ROUNDS = 70
 
 
+@must_hold
 def synapse_gets_a_backlog_of_several_residents():
     """Five residents take turns to talk while a Synapse is down. When none of them owes it anything any more, its user must find all their
     messages by scrolling back. In the control one resident sends them all."""

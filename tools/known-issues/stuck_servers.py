@@ -45,6 +45,7 @@ from lib.scenarios import (
     run,
     set_up,
     spawn,
+    stated_limit,
     within,
 )
 
@@ -231,6 +232,7 @@ def crossing_lifts_no_ban_for_a_delivered_message():
     require(found == ("ban", "ban"), f"the banned user's membership is {found[0]} on Synapse, and {found[1]} on A")
 
 
+@stated_limit
 def message_of_a_plain_user_arrives_although_its_merge_would_lift_a_ban():
     """Like the next, but A's user may not ban."""
     message_arrives_although_its_merge_would_lift_a_ban(may_ban=False)

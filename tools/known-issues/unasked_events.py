@@ -113,6 +113,7 @@ def reader_s_second_leave_undoes_nothing():
     muted_user_s_late_dummy_undoes_nothing(is_reader=True)
 
 
+@must_hold
 def speaking_user_s_late_dummy_lifts_no_ban():
     """The same if Ada speaks, and is not muted."""
     muted_user_s_late_dummy_undoes_nothing(is_muted=False)

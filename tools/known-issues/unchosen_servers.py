@@ -13,7 +13,7 @@ from lib.gaps import (
 )
 from lib.hostile import Hostile, event_id
 from lib.operating import Operated
-from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, stated_limit, within
 
 MEMBER, LEVELS = "m.room.member", "m.room.power_levels"
 
@@ -81,8 +81,9 @@ def purged_promotion_and_demotion_stop_a_message():
     scene.require_ban_to_outlast(try_say(scene.server, scene.room))
 
 
+@stated_limit
 def message_behind_a_purged_gap_arrives_or_is_refused():
-    """While A is down, the room goes on and Synapse purges its history. In the control there is no gap."""
+    """While A is down, the room goes on and Synapse purges its history. No source is named. In the control there is no gap."""
     scene = Scene()
     CONTROL or make_gap(scene.home, scene.room, [scene.server])
     if (reply := try_say(scene.server, scene.room)).status not in BUSY:

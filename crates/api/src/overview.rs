@@ -182,6 +182,9 @@ pub struct Undelivered {
     pub owed: usize,
     /// How many it has taken again and again without storing them.
     pub given_up: usize,
+    /// Whether they wait for this server to cross a gap, beyond which that one has built. Name a server in `assume.from`.
+    #[serde(default)]
+    pub behind_gap: bool,
 }
 
 /// A room in which the server takes part without holding it.

@@ -228,6 +228,12 @@ impl Report {
         for it in &detail.undelivered {
             let events = Count(it.owed + it.given_up, "event");
             write!(f, "\n    {events} not delivered to {}, {} given up", it.server, it.given_up)?;
+            if it.behind_gap {
+                write!(
+                    f,
+                    ": it has built beyond a gap, so name a server to follow in `assume.from`"
+                )?;
+            }
         }
         let lacks_some = detail.stuck
             || !detail.missing.is_empty()

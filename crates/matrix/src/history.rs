@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::Matrix;
+use super::outbox::queue::carried_by;
 use super::wire::{Incoming, OwnTransaction, event_id};
 
 pub(super) const MAX_EVENTS: usize = 100;
@@ -87,7 +88,12 @@ pub(super) async fn missing_events(
     let (earliest, latest) =
         (well_formed(&request.earliest_events), well_formed(&request.latest_events));
     let limit = request.limit.unwrap_or(DEFAULT_MISSING_EVENTS);
+    let name = asker.origin.clone();
     let walk = move |room: &mut LiveRoom| {
+        // With its ancestors, Synapse would take back events that it has purged.
+        if let Some(carried) = carried_by(room, &name, &latest)? {
+            return Ok(Vec::from_iter(room.position(&carried)));
+        }
         let mut from = Vec::new();
         for id in latest.iter().take(MAX_EVENTS) {
             from.extend(room.event(id)?.iter().flat_map(Pdu::prev_events));

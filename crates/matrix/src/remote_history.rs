@@ -205,7 +205,7 @@ impl RemoteHistory<'_> {
         self.parse_many(auth_chain).await
     }
 
-    async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
+    pub(crate) async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
         let Transaction { mut pdus } = as_page(request).send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);
         Ok(of_room(self.room, &pdus))

@@ -13,6 +13,7 @@ pub mod admission;
 pub mod allowance;
 mod backoff;
 pub mod budget;
+pub mod delivery;
 pub mod feed;
 pub mod hearing;
 pub mod history_streams;

@@ -9,6 +9,7 @@ use roomstate_api::overview::{
     RoomOverview, Undelivered,
 };
 use roomstate_event::RoomId;
+use roomstate_matrix::Debt;
 use roomstate_node::join::JoinStatus;
 use roomstate_node::rooms::{Claim, is_stuck};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
@@ -124,7 +125,12 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             heard,
             stuck: is_stuck(room)?,
             undelivered: (roomstate_matrix::undelivered(room)?.into_iter().take(MOST_NAMED))
-                .map(|(server, owed, given_up)| Undelivered { server, owed, given_up })
+                .map(|Debt { server, owed, given_up, behind_gap }| Undelivered {
+                    server,
+                    owed,
+                    given_up,
+                    behind_gap,
+                })
                 .collect(),
             head_count,
             heads,

@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, now_ms};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
@@ -12,10 +12,8 @@ use super::forgeries::{fetch_unforged_state, is_forged};
 use super::own_events::{
     first_missed, known_extremities, stranded, stranded_beside, unknown_settings,
 };
-use crate::outbox::citing::{cite, harmless_among};
-use crate::outbox::queue::{unconfirmed_entries, unshown};
+use crate::RemoteHistory;
 use crate::remote_state::{fetch_one, is_passing};
-use crate::{Matrix, RemoteHistory};
 
 /// After so many cuts with an event at which the source has no state, its extremities are the cut.
 const MAX_CUTS: usize = 4;
@@ -96,45 +94,6 @@ pub(super) async fn cross(
     source.room.run(Priority::Bulk, assume).await?;
     source.matrix.sync.room(source.room).tell_partners();
     Ok(())
-}
-
-/// Merges a forward extremity from before a gap that a source has not shown. Synapse drops a pushed event
-/// whose parents it has purged, but fetches it as the parent of another.
-pub(super) async fn merge_undelivered(matrix: &Matrix, room: &RoomHandle) -> Result<(), JobError> {
-    let choose = |room: &mut LiveRoom| {
-        let (context, mut parents) = (room.context.clone(), Vec::new());
-        let newest = room.assumptions().last().and_then(|it| room.position(&it.0.event()));
-        let Some(crossed) = newest.filter(|_| room.require_serving().is_ok()) else {
-            return Ok(parents);
-        };
-        for source in &context.settings.assume.from {
-            parents.extend(harmless_stand_ins(room, source, crossed)?);
-            if let Some(first) = unconfirmed_entries(room, source)?.into_iter().min() {
-                let left = room.head_positions().filter(|it| (first..crossed).contains(it));
-                parents.extend(left.map(|it| room.id_at(it)));
-            }
-        }
-        Ok(parents)
-    };
-    if !room.summary().has_assumptions {
-        return Ok(());
-    }
-    cite(matrix, room, room.run(Priority::Bulk, choose).await?).await
-}
-
-/// The last events before the gap at `crossed` that a source has not shown, if merging them is harmless.
-fn harmless_stand_ins(
-    room: &mut LiveRoom,
-    source: &ServerName,
-    crossed: Position,
-) -> Result<Vec<EventId>, JobError> {
-    if room.present().parents()?.iter().all(|id| room.position(id) < Some(crossed)) {
-        return Ok(Vec::new());
-    }
-    let unshown = unshown(room, source)?;
-    let last = room.prev_events_at(crossed).filter(|it| unshown.contains(it));
-    let last = last.map(|it| room.id_at(it)).collect();
-    harmless_among(room, last)
 }
 
 /// The states that the source still has where the room had crossed gaps before a withdrawal, below `cut`.

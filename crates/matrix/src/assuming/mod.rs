@@ -20,7 +20,7 @@ use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::{Answer, Position};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::crossing::{cross, merge_undelivered};
+use self::crossing::cross;
 pub use self::own_events::{has_undelivered_setting, stranded_beside};
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
@@ -68,9 +68,6 @@ pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
                     tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot follow a source")
                 }
             }
-        }
-        if let Err(error) = merge_undelivered(&matrix, &room).await {
-            tracing::info!(room = room.room_id().as_str(), %error, "cannot merge what a source lacks");
         }
         let waiting = waiting.min(room.summary().waiting);
         sleep(REST_FACTOR * took).await;

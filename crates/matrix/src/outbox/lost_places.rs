@@ -8,10 +8,10 @@ use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_node::rooms::has_unmet_servers;
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{JobError, LiveRoom, Priority};
+use roomstate_protocol::delivery::{Answer, Question};
 use roomstate_room::Position;
 
-use super::checking::finding_in;
-use super::owed::Finding;
+use super::checking::ask;
 use super::send_transaction;
 use crate::RemoteHistory;
 use crate::gaps::fetch_missing;
@@ -96,7 +96,7 @@ async fn last_shown(history: RemoteHistory<'_>) -> Result<Option<EventId>, JobEr
         Ok(distances.map(|it| room.id_at(guess.back(it))).collect())
     };
     for id in history.room.run(Priority::Bulk, choose).await? {
-        if finding_in(history.event(id).await, id, false) == Some(Finding::Shown) {
+        if !matches!(ask(history, Question::Event(id)).await, Answer::NotFound | Answer::Failed) {
             return Ok(Some(id));
         }
     }

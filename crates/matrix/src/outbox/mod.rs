@@ -1,11 +1,12 @@
 //! Transactions to [followers](super::followers).
 //!
-//! An event is owed to a follower until that shows it, and is sent again until then.
+//! An event is owed to a follower until that shows it, and is sent again until then. The rules are in
+//! [`roomstate_protocol::delivery`].
 
+mod carrying;
 mod checking;
-pub(crate) mod citing;
+mod gap_alert;
 mod lost_places;
-mod owed;
 pub(crate) mod queue;
 
 use std::collections::HashMap;
@@ -16,6 +17,7 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName, base64};
 use roomstate_federation::{ClientError, now, sleep_until};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::delivery::{Mention, Pace};
 use roomstate_protocol::{Backoff, Timers};
 use serde::Deserialize;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -23,12 +25,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::checking::Checker;
+use self::gap_alert::GapAlert;
 pub(crate) use self::lost_places::guess_place;
-use self::owed::Mention;
 use self::queue::{News, Work};
+use super::Matrix;
 use super::roster::{Share, drop_follower, roster};
 use super::wire::{self, MAX_PDUS};
-use super::{Matrix, RemoteHistory};
 
 /// By default Synapse refuses all of a server's requests while 50 of them wait.
 const MAX_QUESTIONS: usize = 16;
@@ -63,13 +65,20 @@ struct Destination {
     /// Synapse refuses a server's transaction while it works on another.
     turn: tokio::sync::Mutex<()>,
     heard_from: Notify,
+    /// Somebody waits for its events to be confirmed.
+    awaited: Notify,
     questions: Arc<Semaphore>,
 }
 
 impl Default for Destination {
     fn default() -> Self {
         let questions = Semaphore::new(MAX_QUESTIONS).into();
-        Self { turn: Default::default(), heard_from: Notify::new(), questions }
+        Self {
+            turn: Default::default(),
+            heard_from: Notify::new(),
+            awaited: Notify::new(),
+            questions,
+        }
     }
 }
 
@@ -135,6 +144,7 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerNam
         room: room.clone(),
         name: name.into(),
         questions: destination.questions.clone(),
+        relayed_pace: Arc::new(Pace::of_relayed_questions().into()),
         joining_until: now().time + Timers::DEFAULT.matrix.follower_joining,
     };
     let backoff = Backoff::gentle(&Timers::DEFAULT.matrix.outbox_retry);
@@ -157,6 +167,7 @@ pub async fn until_sent(matrix: &Matrix, room: &RoomHandle, name: &ServerName) {
                 return;
             }
             matrix.outbox.heard_from(name);
+            matrix.outbox.destination(name).awaited.notify_waiters();
             sleep(*pauses.start()).await;
         }
     };
@@ -179,6 +190,7 @@ impl Sender {
         let (mut summary, mut checking) = (room.watch(), JoinSet::new());
         // It is `None` once the follower has turned out to run roomstate.
         let (mut news, mut dropped) = (Some(News::default()), None);
+        let (mut pace, mut alert) = (Pace::of_inquiries(), GapAlert::new(self.checker.clone()));
         let _ = summary.wait_for(|it| it.standing.is_serving()).await;
         self.find_place().await;
         loop {
@@ -198,15 +210,18 @@ impl Sender {
                 }
             };
             news = Some(News::default());
-            if checking.is_empty() && !work.to_check.is_empty() {
-                checking.spawn(self.checker.clone().check(work.to_check));
+            alert.set(work.is_behind_gap);
+            let mut check_at =
+                (checking.is_empty() && !work.to_check.is_empty()).then(|| pace.next());
+            if check_at.take_if(|at| work.is_check_urgent || *at <= now().time).is_some() {
+                pace.count(now().time);
+                checking.spawn(self.checker.clone().check(work.to_check, work.has_user));
             }
             if let Some((id, _)) = work.dropped
                 && work.to_send.iter().any(|it| it.0 == id)
                 && std::mem::replace(&mut dropped, work.dropped) != work.dropped
             {
-                let Checker { matrix, name, .. } = &self.checker;
-                let _ = citing::cite_dropped(matrix, &room, name.clone(), id).await;
+                let _ = carrying::carry_dropped(self.checker.history(), id).await;
             }
             if !work.to_send.is_empty() {
                 news = self.send(work.to_send).await.map(|sent| News { sent, ..News::default() });
@@ -223,6 +238,10 @@ impl Sender {
                         news = Some(News { findings: findings.unwrap_or_default(), ..News::default() });
                     }
                     () = sleep_until(work.repeat_at) => {}
+                    () = sleep_until(check_at) => {}
+                    () = self.destination.awaited.notified(), if check_at.is_some() => {
+                        pace = Pace::of_inquiries();
+                    }
                     _ = self.wake.changed() => {}
                     () = other_events => {}
                 }
@@ -254,10 +273,9 @@ impl Sender {
     }
 
     async fn find_place(&mut self) {
-        let Checker { matrix, room, name, .. } = &self.checker.clone();
-        let (history, mut tries_left) =
-            (RemoteHistory { matrix, room, holder: name }, MAX_BUSY_ANSWERS);
-        while !lost_places::correct_place(history, &mut tries_left).await.unwrap_or(false) {
+        let (checker, mut tries_left) = (self.checker.clone(), MAX_BUSY_ANSWERS);
+        while !lost_places::correct_place(checker.history(), &mut tries_left).await.unwrap_or(false)
+        {
             self.pause_after_failure().await;
         }
     }

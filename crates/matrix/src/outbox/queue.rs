@@ -3,15 +3,15 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, ServerName, server_of};
+use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::now;
 use roomstate_node::tables::{OWED_EVENTS, PASSED_BEFORE_A_WITHDRAWAL};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_protocol::Time;
+use roomstate_protocol::delivery::{Change, Finding, Mention, Owed, Sent};
 use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 
-use super::owed::{Change, Finding, Mention, Owed};
 use crate::roster::{Follower, Share, roster, store_follower};
 
 /// Its value for one that some follower had not shown by then.
@@ -43,7 +43,11 @@ pub(super) struct News {
 /// What there is to do for a follower.
 pub(super) struct Work {
     pub to_send: Vec<(EventId, Raw)>,
-    pub to_check: Vec<(EventId, Mention)>,
+    pub to_check: Vec<Sent>,
+    pub is_check_urgent: bool,
+    /// Whether one of our users is in the room. It is only looked up for a check.
+    pub has_user: bool,
+    pub is_behind_gap: bool,
     /// The oldest event that it keeps dropping, and how often that was sent.
     pub dropped: Option<(EventId, u32)>,
     pub repeat_at: Option<Time>,
@@ -52,6 +56,18 @@ pub(super) struct Work {
     /// Whether nothing is owed, and the whole log has been read.
     pub is_done: bool,
     pub share: Share,
+}
+
+/// The events that a follower has not shown.
+pub struct Debt {
+    /// The follower.
+    pub server: ServerName,
+    /// How many are still being sent.
+    pub owed: usize,
+    /// How many no longer are.
+    pub given_up: usize,
+    /// Whether they wait for this server to cross a gap.
+    pub behind_gap: bool,
 }
 
 /// Stores the news, and looks at what comes next.
@@ -64,6 +80,9 @@ pub(super) fn work_for(
     with_lists(room, |lists, room| {
         lists.of(name).note_sent(&news.sent);
         lists.note_checked(room, name, &news.findings)?;
+        if lists.of(name).gap().iter().all(|id| room.has_state(id)) {
+            lists.of(name).note_gap(Vec::new());
+        }
         let (mut to_send, mut withheld) = (Vec::new(), Vec::new());
         let wanted = lists.of(name).wanted();
         let is_at_end = lists.read_log(room, name, &mut follower, wanted)?;
@@ -71,17 +90,25 @@ pub(super) fn work_for(
         for id in lists.of(name).due(now().time) {
             match if is_allowed { room.present().event_for(name, &id)? } else { None } {
                 Some(event) => to_send.push((id, Raw::from(&event))),
-                None => withheld.push((id, Finding::NotShown)),
+                None => withheld.push((id, Finding::Lacking)),
             }
         }
         // A merge or a new assumption may give the follower its right to read them back.
         let tried = Vec::from_iter(withheld.iter().map(|it| (it.0, Mention::Unnamed)));
         lists.of(name).note_sent(&tried);
         lists.note_checked(room, name, &withheld)?;
-        let owed = lists.of(name);
+        let (owed, context) = (lists.of(name), room.context.clone());
+        if !withheld.is_empty() {
+            owed.note_gap(Vec::new());
+        }
+        let to_check = owed.unchecked().into_iter().map(|it| describe(room, it));
+        let to_check = to_check.collect::<Result<Vec<_>, _>>()?;
         Ok(Work {
             to_send,
-            to_check: owed.unchecked(),
+            has_user: !to_check.is_empty() && room.present().is_in_room(&context.settings.name)?,
+            to_check,
+            is_check_urgent: owed.is_check_urgent(),
+            is_behind_gap: !owed.gap().is_empty(),
             dropped: owed.first_dropped().filter(|_| withheld.is_empty()),
             repeat_at: owed.next_repeat(),
             may_read_on: !is_at_end && owed.wanted() > 0 || !withheld.is_empty(),
@@ -89,6 +116,51 @@ pub(super) fn work_for(
             share: follower.share,
         })
     })
+}
+
+/// What an inquiry needs to know of an event. One that a withdrawal has left waiting has no position.
+fn describe(room: &mut LiveRoom, (id, mention): (EventId, Mention)) -> Result<Sent, JobError> {
+    let Some(position) = room.position(&id) else {
+        let event = room.event(&id)?;
+        return Ok(Sent {
+            id,
+            mention,
+            origin_server_ts: event.as_ref().map_or(0, Pdu::origin_server_ts),
+            position: room.end().index(),
+            is_state: event.is_some_and(|it| it.state_key().is_some()),
+            is_relayed: false,
+        });
+    };
+    Ok(Sent {
+        id,
+        mention,
+        origin_server_ts: room.timestamp_at(position),
+        position: position.index(),
+        is_state: room.key_at(position).is_some(),
+        is_relayed: !is_own(room, position) && !roster(room)?.taken.contains_key(&position),
+    })
+}
+
+fn is_own(room: &LiveRoom, position: Position) -> bool {
+    server_of(room.sender_at(position)) == Some(&room.context.settings.name)
+}
+
+/// Notes something about a follower's list that is not stored.
+pub(super) fn with_owed(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    note: impl FnOnce(&mut Owed),
+) -> Result<(), JobError> {
+    with_lists(room, |lists, _| Ok(lists.by_follower.get_mut(name).map_or((), note)))
+}
+
+/// The event that one of these carries, if that is a carrier which a follower was sent lately.
+pub(crate) fn carried_by(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    ids: &[EventId],
+) -> Result<Option<EventId>, JobError> {
+    with_lists(room, |lists, _| Ok(lists.by_follower.get(name).and_then(|it| it.carried_by(ids))))
 }
 
 /// Drops the list of a server that is no follower any more.
@@ -100,13 +172,17 @@ pub(super) fn forget(room: &mut LiveRoom, name: &ServerName) -> Result<(), JobEr
     })
 }
 
-/// The followers that have not shown some events: how many are still being sent, and how many no longer.
-pub fn undelivered(room: &mut LiveRoom) -> Result<Vec<(ServerName, usize, usize)>, JobError> {
+/// The followers that have not shown some events.
+pub fn undelivered(room: &mut LiveRoom) -> Result<Vec<Debt>, JobError> {
     with_lists(room, |lists, _| {
-        let all = lists.by_follower.iter();
-        let all = all.map(|(name, it)| (name.clone(), it.open().len(), it.given_up().len()));
-        let mut all = Vec::from_iter(all.filter(|it| it.1 + it.2 > 0));
-        all.sort_unstable();
+        let all = lists.by_follower.iter().map(|(name, it)| Debt {
+            server: name.clone(),
+            owed: it.open().len(),
+            given_up: it.given_up().len(),
+            behind_gap: !it.gap().is_empty(),
+        });
+        let mut all = Vec::from_iter(all.filter(|it| it.owed + it.given_up > 0));
+        all.sort_unstable_by(|one, other| one.server.cmp(&other.server));
         Ok(all)
     })
 }
@@ -266,7 +342,8 @@ impl Lists {
         if findings.is_empty() {
             return Ok(());
         }
-        for change in self.of(name).note_checked(findings, now().time) {
+        let is_own = |id| room.position(&id).is_none_or(|it| is_own(room, it));
+        for change in self.of(name).note_checked(findings, is_own, now().time) {
             match change {
                 Change::Removed(id) => room.log_mut().delete(OWED_EVENTS, &key_of(name, id))?,
                 Change::GivenUp(id) => {

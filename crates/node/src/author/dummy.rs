@@ -7,7 +7,7 @@
 //! nothing else would merge those.
 
 use rand::Rng;
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu};
+use roomstate_event::{EventId, MAX_PREV_EVENTS};
 use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
@@ -15,7 +15,7 @@ use super::signer::Signer;
 use super::{Author, uncertified};
 use crate::policy_server::Need;
 use crate::rooms::idle;
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 impl Author {
     /// Sends a dummy event whenever one is wanted. After a failure, events, feeds and templates
@@ -29,54 +29,6 @@ impl Author {
             sleep(*Timers::DEFAULT.retry.end()).await;
             note_sender(&room, true).await;
         }
-    }
-
-    /// Sends a dummy event that has some of these forward extremities among its parents.
-    pub async fn merge(&self, room: &RoomHandle, mut heads: Vec<EventId>) -> Result<(), JobError> {
-        room.keys().certify_own_key().await.map_err(uncertified)?;
-        until_allowed(room).await?;
-        heads.truncate(MAX_PREV_EVENTS / 2);
-        let key = self.key.clone();
-        let merge = move |room: &mut LiveRoom, signer: &mut Signer| {
-            let newest = room.head_positions().last().map(|it| room.id_at(it));
-            let mut parents = Vec::from_iter(heads.into_iter().chain(newest));
-            parents.extend(room.present().parents()?);
-            parents.truncate(MAX_PREV_EVENTS);
-            parents.sort_unstable();
-            parents.dedup();
-            room.require_merged(&parents, key.server().into())?;
-            let senders = room.present().dummy_senders()?;
-            let unsigned = room.present().draft_dummy(senders, parents)?;
-            signer.admit(room, unsigned).map(drop)
-        };
-        self.run_signing(room, (Priority::Live, true), Need::Optional, merge).await
-    }
-
-    /// Sends a dummy event on the parents of an `event` whose sender has left since, of its own accord. It is deeper than `depth`.
-    pub async fn send_dummy_beside(
-        &self,
-        room: &RoomHandle,
-        event: Pdu,
-        depth: Option<u64>,
-    ) -> Result<(), JobError> {
-        room.keys().certify_own_key().await.map_err(uncertified)?;
-        let send = move |room: &mut LiveRoom, signer: &mut Signer| {
-            let entry = room.present().entry_in_force("m.room.member", event.sender())?;
-            if entry.is_none_or(|it| it.sender() != event.sender()) {
-                return Err(JobError::forbidden("that user has been removed"));
-            }
-            let (state, version) = (room.state_before(&event.id())?, room.version());
-            let mut dummy = Draft::dummy(event.sender().into()).on(
-                room.room_id(),
-                event.prev_events().into(),
-                depth,
-            );
-            dummy.auth_events = room.auth_events_for(state, &dummy.build(version)?);
-            let dummy = dummy.build_for_sending(version)?;
-            room.check_against(state, &dummy).map_err(JobError::forbidden)?;
-            signer.admit(room, dummy).map(drop)
-        };
-        self.run_signing(room, (Priority::Live, true), Need::Optional, send).await
     }
 
     async fn merge_far_branches(&self, room: &RoomHandle) -> Result<(), JobError> {

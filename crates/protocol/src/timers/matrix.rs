@@ -13,6 +13,10 @@ timers! {
     /// A follower is asked for the last event of a transaction after these pauses. It is taken to have
     /// dropped what it lacks once it has stored nothing more for the longest.
     outbox_check: RangeInclusive<Duration> = millis(100)..=secs(2),
+    /// In steady talk, a follower is asked this often which of a room's events have arrived.
+    outbox_inquiries: Duration = secs(2),
+    /// Questions about single events that we only relay go to a follower at this interval.
+    outbox_relayed_questions: Duration = millis(250),
     /// An event that a follower does not show is sent again after these pauses, which grow gently.
     outbox_repeat: RangeInclusive<Duration> = secs(1)..=secs(600),
     /// An event that a room could not take from a transaction is asked for after these pauses.

@@ -39,12 +39,7 @@ impl From<Unwanted> for JobError {
 
 impl Draft {
     /// The event of this moment on parents whose greatest depth is given, without its `auth_events`.
-    pub(crate) fn on(
-        self,
-        room_id: &str,
-        prev_events: Vec<EventId>,
-        depth: Option<u64>,
-    ) -> Template {
+    pub fn on(self, room_id: &str, prev_events: Vec<EventId>, depth: Option<u64>) -> Template {
         let Self { sender, event_type, state_key, content, .. } = self;
         Template {
             room_id: room_id.into(),

@@ -1,9 +1,11 @@
-//! The events that one follower is owed, and what is to be done about each. There is no I/O here.
+//! The events that one follower is owed, and what is to be done about each.
 
 use std::collections::VecDeque;
 
 use roomstate_event::EventId;
-use roomstate_protocol::{Backoff, Time, Timers};
+
+use super::{Finding, Mention};
+use crate::{Backoff, Time, Timers};
 
 /// Synapse throws away a room's inbox once 100 events are in it, whoever has sent them.
 const MAX_UNDER_WAY: usize = 50;
@@ -11,19 +13,25 @@ const MAX_UNDER_WAY: usize = 50;
 const MAX_OWED: usize = 4096;
 /// Synapse never stores some events, such as spam. So many answered transactions take about two hours.
 const MAX_SENDINGS: u32 = 36;
-/// Synapse also shows outliers, which no client sees, and it makes those around each hole.
+/// An event that is only known to be held may be an outlier, and Synapse makes those around each hole.
 const SENDINGS_BESIDE_A_HOLE: u32 = 3;
 /// So many of the events after a lacking one stay owed for as long as that, and are then sent once more.
 const DOUBTED_AFTER_A_HOLE: usize = 8;
 const MAX_GIVEN_UP: usize = 1024;
+/// A follower with a long inbox may still ask for the parent of an earlier carrier.
+const MAX_CARRIERS: usize = 4;
 
 /// The events that a follower has not shown yet, in the order in which it is to get them.
 #[derive(Default)]
-pub(super) struct Owed {
+pub struct Owed {
     entries: Vec<Entry>,
     given_up: VecDeque<EventId>,
     /// Whether the last check found an event lacking.
     is_beside_hole: bool,
+    /// The follower's forward extremities that have no state here, if that holds up an event which it drops.
+    gap: Vec<EventId>,
+    /// The newest carriers, each with its parent.
+    carriers: VecDeque<(EventId, EventId)>,
 }
 
 struct Entry {
@@ -42,31 +50,17 @@ enum Phase {
     RepeatAt(Time),
 }
 
-/// What the answer to a transaction said of an event.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Mention {
-    /// It is in the follower's inbox.
-    Named,
-    /// The answer names no event at all, as Synapse's does while it is joining.
-    PassedOver,
-    Unnamed,
-}
-
-/// Whether a follower has shown an event that it was asked for.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Finding {
-    Shown,
-    NotShown,
-}
-
 /// A change that has to be stored.
 #[derive(Debug, PartialEq)]
-pub(super) enum Change {
+pub enum Change {
+    /// The event is no longer sent, but still counted.
     GivenUp(EventId),
+    /// It is off the list.
     Removed(EventId),
 }
 
 impl Owed {
+    /// Puts an event at the end of the list.
     pub fn add(&mut self, id: EventId, is_given_up: bool) {
         match is_given_up {
             true => self.given_up.push_back(id),
@@ -107,6 +101,7 @@ impl Owed {
             .map(|it| (it.id, it.sendings))
     }
 
+    /// The newest of those that are no longer sent.
     pub fn given_up(&self) -> impl ExactSizeIterator<Item = EventId> {
         self.given_up.iter().copied()
     }
@@ -124,6 +119,7 @@ impl Owed {
         with(Phase::Due).take(places).map(|it| it.id).collect()
     }
 
+    /// When the next repeat is due.
     pub fn next_repeat(&self) -> Option<Time> {
         let at = |it: &Entry| if let Phase::RepeatAt(at) = it.phase { Some(at) } else { None };
         self.entries.iter().filter_map(at).min()
@@ -147,8 +143,18 @@ impl Owed {
         self.entries.iter().filter_map(sent).take(MAX_UNDER_WAY).collect()
     }
 
+    /// Whether so many await their check that it must not be put off, lest sending has to wait.
+    pub fn is_check_urgent(&self) -> bool {
+        self.unchecked().len() >= MAX_UNDER_WAY / 2
+    }
+
     /// Notes what asking for those has found.
-    pub fn note_checked(&mut self, findings: &[(EventId, Finding)], now: Time) -> Vec<Change> {
+    pub fn note_checked(
+        &mut self,
+        findings: &[(EventId, Finding)],
+        is_own: impl Fn(EventId) -> bool,
+        now: Time,
+    ) -> Vec<Change> {
         let (mut changes, mut has_hole) = (Vec::new(), false);
         let backoff = Backoff::gentle(&Timers::DEFAULT.matrix.outbox_repeat);
         for &(id, finding) in findings {
@@ -157,14 +163,17 @@ impl Owed {
             let follows_hole = earlier.any(|it| it.is_lacking);
             let entry = &mut self.entries[index];
             let (sendings, followed_hole) = (entry.sendings, entry.follows_hole);
-            (entry.is_lacking, entry.follows_hole) = (finding == Finding::NotShown, follows_hole);
+            (entry.is_lacking, entry.follows_hole) = (finding == Finding::Lacking, follows_hole);
             has_hole |= entry.is_lacking;
+            let is_doubted = has_hole || self.is_beside_hole || finding == Finding::Tied;
             let may_be_outlier = (follows_hole || followed_hole) && sendings < MAX_SENDINGS
-                || (has_hole || self.is_beside_hole) && sendings < SENDINGS_BESIDE_A_HOLE;
-            if finding == Finding::Shown && !may_be_outlier {
+                || is_doubted && sendings < SENDINGS_BESIDE_A_HOLE;
+            // Any member can make a gap, so other servers' events must never fill the list for good.
+            let may_wait = || self.entries.len() <= MAX_OWED / 2 || is_own(id);
+            if finding == Finding::InTimeline || finding != Finding::Lacking && !may_be_outlier {
                 self.entries.remove(index);
                 changes.push(Change::Removed(id));
-            } else if sendings >= MAX_SENDINGS {
+            } else if sendings >= MAX_SENDINGS && (self.gap.is_empty() || !may_wait()) {
                 self.entries.remove(index);
                 self.given_up.push_back(id);
                 changes.push(Change::GivenUp(id));
@@ -174,9 +183,41 @@ impl Owed {
             }
         }
         self.is_beside_hole = has_hole;
+        if !self.entries.iter().any(|it| it.is_lacking) {
+            self.gap.clear();
+        }
         let excess = self.given_up.len().saturating_sub(MAX_GIVEN_UP);
         changes.extend(self.given_up.drain(..excess).map(Change::Removed));
         changes
+    }
+
+    /// The follower's forward extremities that lie beyond a gap, while its events wait for that to be crossed.
+    pub fn gap(&self) -> &[EventId] {
+        &self.gap
+    }
+
+    /// Notes those extremities, or that there are none. The tries behind a gap do not count, so once it is
+    /// gone, all is repeated at once.
+    pub fn note_gap(&mut self, extremities: Vec<EventId>) {
+        if !std::mem::replace(&mut self.gap, extremities).is_empty() && self.gap.is_empty() {
+            for entry in &mut self.entries {
+                entry.sendings = entry.sendings.min(SENDINGS_BESIDE_A_HOLE);
+                if let Phase::RepeatAt(_) = entry.phase {
+                    entry.phase = Phase::Due;
+                }
+            }
+        }
+    }
+
+    /// Notes that the follower is sent a carrier for an event.
+    pub fn note_carrier(&mut self, carrier: EventId, event: EventId) {
+        self.carriers.truncate(MAX_CARRIERS - 1);
+        self.carriers.push_front((carrier, event));
+    }
+
+    /// The event that one of these carries.
+    pub fn carried_by(&self, ids: &[EventId]) -> Option<EventId> {
+        self.carriers.iter().find(|it| ids.contains(&it.0)).map(|it| it.1)
     }
 }
 
@@ -201,8 +242,12 @@ mod tests {
     }
 
     fn check(owed: &mut Owed, now: Time, lacks: impl Fn(EventId) -> bool) -> Vec<Change> {
-        let find = |(id, _)| (id, if lacks(id) { Finding::NotShown } else { Finding::Shown });
-        owed.note_checked(&Vec::from_iter(owed.unchecked().into_iter().map(find)), now)
+        let find = |(id, _)| (id, if lacks(id) { Finding::Lacking } else { Finding::Held });
+        owed.note_checked(
+            &Vec::from_iter(owed.unchecked().into_iter().map(find)),
+            |it| it == id(0),
+            now,
+        )
     }
 
     #[test]
@@ -230,5 +275,70 @@ mod tests {
         assert_eq!(sent[..4], expected.map(|it| Vec::from_iter(it.map(id))));
         assert_eq!(sent.len(), MAX_SENDINGS as usize);
         assert_eq!((owed.open().len(), Vec::from_iter(owed.given_up())), (0, vec![id(1)]));
+    }
+
+    /// Sends and checks whatever is due, for so many repeats at most, and says when the next is due.
+    fn repeat(owed: &mut Owed, mut now: Time, repeats: u32, finding: Finding) -> Time {
+        for _ in 0..repeats {
+            while !send(owed, now, Mention::Named).is_empty() {
+                let findings = Vec::from_iter(owed.unchecked().iter().map(|it| (it.0, finding)));
+                owed.note_checked(&findings, |it| it == id(0), now);
+            }
+            now = owed.next_repeat().unwrap_or(now);
+        }
+        now
+    }
+
+    #[test]
+    fn only_an_event_that_may_be_an_outlier_is_sent_again_although_it_is_there() {
+        use Finding::{Held, InTimeline, Lacking, Tied};
+        for (findings, left) in [
+            ([Lacking, InTimeline], vec![id(0)]),
+            ([Lacking, Held], vec![id(0), id(1)]),
+            ([Held, Held], vec![]),
+            ([InTimeline, Tied], vec![id(1)]),
+        ] {
+            let mut owed = owing(2);
+            send(&mut owed, Time::ZERO, Mention::Named);
+            owed.note_checked(&[(id(0), findings[0]), (id(1), findings[1])], |_| true, Time::ZERO);
+            assert_eq!(Vec::from_iter(owed.open()), left, "{findings:?}");
+        }
+    }
+
+    #[test]
+    fn nothing_is_given_up_behind_a_gap_and_all_is_tried_anew_once_it_is_crossed() {
+        let mut owed = owing(3);
+        let now = repeat(&mut owed, Time::ZERO, SENDINGS_BESIDE_A_HOLE, Finding::Lacking);
+        owed.note_gap(vec![id(99)]);
+        repeat(&mut owed, now, 3 * MAX_SENDINGS, Finding::Lacking);
+        assert_eq!((owed.due(now), owed.open().len()), (vec![], 3));
+
+        owed.note_gap(Vec::new());
+        assert_eq!(owed.due(now).len(), 3);
+        let now = repeat(&mut owed, now, MAX_SENDINGS / 2, Finding::Lacking);
+        assert_eq!((owed.open().len(), owed.first_dropped().map(|it| it.0)), (3, Some(id(0))));
+        repeat(&mut owed, now, MAX_SENDINGS, Finding::Lacking);
+        assert_eq!((owed.open().len(), owed.given_up().len()), (0, 3));
+    }
+
+    #[test]
+    fn other_servers_events_behind_a_gap_leave_room_for_ours() {
+        let mut owed = owing(1);
+        for number in 1..MAX_OWED as u16 {
+            let mut bytes = [1; 32];
+            bytes[..2].copy_from_slice(&number.to_le_bytes());
+            owed.add(EventId::from_bytes(bytes), false);
+        }
+        owed.entries.iter_mut().for_each(|it| it.sendings = MAX_SENDINGS);
+        owed.note_gap(vec![id(99)]);
+        repeat(&mut owed, Time::ZERO, 1, Finding::Lacking);
+        assert_eq!((owed.open().next(), owed.wanted()), (Some(id(0)), MAX_UNDER_WAY));
+    }
+
+    #[test]
+    fn only_the_newest_carriers_are_kept() {
+        let mut owed = Owed::default();
+        (0..=MAX_CARRIERS as u8).for_each(|it| owed.note_carrier(id(it), id(100 + it)));
+        assert_eq!([0, 1].map(|it| owed.carried_by(&[id(it)])), [None, Some(id(101))]);
     }
 }

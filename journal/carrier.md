@@ -1,0 +1,55 @@
+# Delivering events whose parents Synapse has purged
+
+**The problem.** Synapse drops a pushed event if it lacks the parents and the event is less deep than its purge. That happens to whatever we send while
+it is down, if it goes on and purges before it hears from us. Dummy events that cited the dropped one needed a user who could speak, so a muted user's
+events and a reader's leave never arrived. They also [lifted bans](bugs/unasked-events-lifted-bans.md), because their merge was judged against our own
+parents. Those already hold the old branch, so the merge always seemed harmless.
+
+**The decision.** The follower gets a *carrier*: a deep event without `auth_events` that cites the dropped one. Synapse fetches a pushed event's parents
+before it checks the rules, so it stores ours and rejects the carrier. One pure rule, `protocol::delivery::carrier::judge`, says whether it may go, by the
+merge with **the follower's** forward extremities.
+
+## What two Synapses do
+
+Synapse 1.167.1 was run in our place.
+
+| Case | What happens |
+|---|---|
+| A late message, beside a ban by a moderator who has been demoted since | It arrives, and lifts the ban |
+| The same, with its parents purged | It is missing until that user's next message, which lifts the ban |
+| A leave whose parents are purged | It does not arrive |
+| A message behind a purged gap | It gets 200, and arrives only with the next one |
+
+So arriving is merging. Where the merge would reset an entry that none of our users can send again, we leave the event undelivered, and count it.
+`message-of-a-plain-user-arrives-although-its-merge-would-lift-a-ban` shows that limit.
+
+## The options
+
+| Option | Result |
+|---|---|
+| A dummy event by one of our users | Of the four scenarios about a muted user, a reader, a reader's leave and a late dummy, none held |
+| A dummy event on the old parents, or a second leave | They delivered, and lifted bans. They were undone |
+| A deep dummy event across a gap | It undid a join, a ban and an invite (`deep_dummies.py`) |
+| A carrier, if the merge changes only the event's own entry | All four held in a prototype. By reading, it lets a late change of name undo a kick of that same user, and holds back an event for good whose branch has another undelivered entry |
+| **A carrier, if each entry that changes was replaced on the event's branch, or loses to the event and is no stricter** | All four hold, and so does `carrier-undoes-no-kick` |
+
+A carrier leaves Synapse one warning, and a row each in `events`, `rejections` and `event_to_state_groups`. It is no forward extremity, and no client sees it.
+The prototype also held on Synapse with workers and PostgreSQL.
+
+`get_missing_events` answers a carrier with its one parent. With the usual ten ancestors, Synapse would take back messages that it has purged. The table for that
+has each follower's four newest carriers, in the room's memory. A restart loses it, and the next repeat gets a new carrier.
+
+The crossing of a gap had a dummy event of its own, which merged any branch with an undelivered state event without judging it. The carrier has replaced that too.
+
+## Behind a gap
+
+If the follower's extremities have no state here, nothing tells what the merge would do, so no carrier goes. Such an event used to be given up after two hours.
+Now the tries behind a gap do not count. Nothing about that is stored: the list of owed events is, and three tries after a restart the gap is found again.
+
+[Refusing such messages](bugs/a-stuck-resident-s-message-lifted-a-ban.md#an-event-that-synapse-dropped) let a plain member silence our users, since any member can make Synapse build on a gap.
+Waiting could do the same by filling the list, which takes 4,096 events. So once it is half full, other servers' events are given up as before. If our own fill it, the later
+ones wait in the room's log.
+
+## What remains
+
+Synapse names its extremities only in a template for a joined user. A witness without a user therefore sends no carrier for its members' events, and gives them up after two hours, also behind a gap.

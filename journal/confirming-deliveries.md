@@ -1,0 +1,40 @@
+# Confirming that a Matrix server has our events
+
+**The problem.** Synapse answers a transaction once its events are in an inbox, and prunes that inbox at 100 events. So each event was asked for by `GET /event`.
+That had two faults.
+
+- It also gives outliers, which no client sees. When five residents sent a backlog at once, [2 to 5 % of the messages passed for delivered](bugs/residents-together-overfill-synapse-s-inbox.md).
+- It took one request for each event and follower. In the hostile simulation's seeds 719835293 and 719835677, a member wrote 1,500 events that we relayed to two
+  servers of its own. One resident then made 2,980 requests where [the bound](../SECURITY.md) allows 1,812.
+
+**The decision.** A batch is confirmed by `timestamp_to_event` for its last event, and one `backfill` from there. Both leave outliers out. The rule is
+`protocol::delivery::Inquiry`, and is tested against a model of Synapse's answers with 2,000 random patterns of holes and clocks.
+
+## The options
+
+| Option | Questions for 50 events that have arrived | Why not |
+|---|---|---|
+| `GET /event` for each | 50 | It takes outliers for delivered |
+| `timestamp_to_event` for each | 50 | It mends only the first fault |
+| Only the last event, or the follower's forward extremities | 1 | A pruned inbox leaves the last event in the timeline, behind a hole |
+| `get_missing_events` | 3 or more | By Synapse's source it gives outliers too, and 20 events at most |
+| `backfill` alone | 1 | It gives the event that was named even if that is an outlier |
+| Allowing one question for each event in the bound | 50 | It would loosen a promise |
+| **`timestamp_to_event`, then `backfill`** | **2** | |
+
+One answer of `timestamp_to_event` also covers a whole hole, since the follower has nothing between the time asked and the event that it names. A batch with a hole of 29 events takes
+4 questions, and one that was dropped whole takes 1.
+
+## The cases that need care
+
+- **Two events with one timestamp.** Synapse names only one. The other is asked for by `GET /event`, and sent three times if no page shows it.
+- **A state event before the follower's oldest one.** A purge leaves state events as outliers. Such an event has been delivered, and must not be carried in again.
+- **A follower that refuses both requests,** as Synapse does to a server without a user. It is still asked for each event. A hostile one could refuse on purpose, so
+  questions about single events that we only relay go out four times a second, after a burst of 64. Our own events and our members' are not paced.
+- **An event that Synapse has rejected** is in no timeline. It is now repeated and counted as given up, where it used to pass for delivered.
+
+## Towards Synapse's number of requests
+
+Synapse sends one transaction for each message of a slow conversation, and confirms nothing. After a burst of eight, our inquiries are two seconds apart, unless 25 events await one or
+a request waits for the queue. By calculation that adds a tenth at ten messages a second, and doubles the requests at one message in two seconds. A longer `outbox_inquiries` lowers that,
+and finds a dropped event later. It has not been tuned.
