@@ -8,7 +8,7 @@
 
 **Fix.** The residents with a user must have the events too, if there are any. If no unmet server answers and several are silent, none is believed. A member hands its newest event to its witnesses, and refuses unless enough have saved it.
 
-**Test.** The scenarios in `tools/known-issues/last_holders.py`. `former-member-s-deletion-destroys-no-event-that-its-witness-has-lost` is expected to fail.
+**Test.** The scenarios in `tools/known-issues/last_holders.py`.
 
 **Cost.** More deletions need `--force` while other servers are down, and so does a member's whose witnesses have left the room (`member-deletes-a-room-that-its-witness-has-left`, which is expected to fail).
 
@@ -17,4 +17,10 @@
 A model that tested this fix found that a member asked only about events that its heads lead to, and counted no notice of a kick. It now offers its outbox and its owed events too (`member-s-deletion-destroys-no-event-that-waits-on-a-restored-witness`), and counts notices, which has no test.
 It also showed the price of distrusting silent servers: `last-resident-deletes-a-room-while-two-members-are-down` is expected to fail.
 
-**Still open.** A member whose membership has ended asks nobody. Its witnesses may refuse it for good, so that the same question would refuse most such deletions.
+## A membership that has ended, or is suspended
+
+A member whose membership had ended asked nobody, for fear that its witnesses would refuse it for good. That guess was wrong: a resident confirms an event that it already has, whoever delivers it,
+and a notary still signs the former member's heads. So the exception is gone. A suspended membership, and the events that an earlier one has left to a resident, were not counted either. Nobody can be asked
+about those, so all that are kept count as undelivered.
+
+The tests are `former-member-s-deletion-destroys-no-event-that-its-witness-has-lost` and its twin for a suspended member. Two scenarios named `former-member-deletes-a-room-…` guard the other side, for witnesses and for notaries.

@@ -76,6 +76,7 @@ def member_s_deletion_destroys_no_event_that_its_witness_has_lost():
     require_member_keeps_its_event(has_left=False)
 
 
+@must_hold
 def former_member_s_deletion_destroys_no_event_that_its_witness_has_lost():
     """The same after the member's user has left. The control is that of the member that stays."""
     require_member_keeps_its_event(has_left=not CONTROL)

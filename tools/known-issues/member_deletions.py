@@ -5,7 +5,7 @@ import time
 from lib.clients import become_member
 from lib.federation import require_alike, start_all
 from lib.operating import Operated
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 
 def room_with_a_member():
@@ -51,6 +51,55 @@ def member_s_deletion_destroys_no_event_that_waits_on_a_restored_witness():
                                        f"acknowledged messages are on no server: {got}, {witness.rooms()[room]}"))
 
 
+def require_former_member_deletes(server, room, residents):
+    with set_up():
+        require_alike(residents, room, server.say(room))
+        server.set_membership(room, server.user, "leave")
+        require(within(30, lambda: server.try_to_say(room).status == 403), "it has not left")
+        time.sleep(3)  # for its membership to end
+    server.do("delete-room", room)
+
+
+@must_hold
+def former_member_deletes_a_room_whose_witness_has_its_events():
+    """A member's user talks and leaves. Its deletion destroys nothing, and must pass. The control is the same."""
+    with set_up():
+        witness, c, member, room = room_with_a_member()
+    require_former_member_deletes(member, room, [witness, c])
+
+
+@must_hold
+def former_member_deletes_a_room_whose_notaries_have_its_events():
+    """The same for a member without witnesses of its own."""
+    with set_up():
+        start_all(notaries := [Operated("W"), Operated("X")])
+        c = Operated("C", notaries).start()
+        member = Operated("M", flags=["--set=witnesses.notaries_from_entries=3"]).start()
+        room = c.create()
+        for notary in notaries:
+            notary.settle_in(room, [c])
+        require_alike([*notaries, c], room, c.say(room))
+        time.sleep(2)  # for them to meet each other
+        become_member(member, room, c)
+    require_former_member_deletes(member, room, [*notaries, c])
+
+
+@must_hold
+def suspended_member_s_deletion_destroys_no_event_that_its_witness_has_lost():
+    """While C is down, a member's message is acknowledged. Its witness loses that, and the member restarts without witnesses.
+    Its deletion must be refused unless it is forced. In the control it is forced at once."""
+    with set_up():
+        witness, c, member, room = room_with_a_member()
+        backup = witness.backup()
+        c.stop()
+        member.say(room)
+        witness.kill(), witness.unpack(backup)
+        member.drop_flags("--witness")
+        member.restart()
+    CONTROL or require(member.command("delete-room", room).returncode, "an acknowledged message is on no server")
+    member.do("delete-room", room, "--force")
+
+
 def last_resident_deletes_a_room_while_two_members_are_down():
     """A room has two residents and two members, which have been shut down. One resident deletes the room, and then the other. No server
     that holds the room is left, so that must pass. In the control both members are up."""
@@ -66,4 +115,5 @@ def last_resident_deletes_a_room_while_two_members_are_down():
 
 
 run([member_deletes_a_room_that_its_witness_has_left, member_s_deletion_destroys_no_event_that_waits_on_a_restored_witness,
-     last_resident_deletes_a_room_while_two_members_are_down], seconds=240)
+     former_member_deletes_a_room_whose_witness_has_its_events, former_member_deletes_a_room_whose_notaries_have_its_events,
+     suspended_member_s_deletion_destroys_no_event_that_its_witness_has_lost, last_resident_deletes_a_room_while_two_members_are_down], seconds=240)

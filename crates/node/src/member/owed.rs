@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::feed::wire::MAX_DELIVERED;
 use roomstate_protocol::{Backoff, Time};
@@ -16,14 +16,34 @@ use tokio::time::{sleep, timeout};
 use super::delivery::{Outcome, Refusal};
 use super::outgoing::{Commitment, Outgoing, acknowledged};
 use super::own_copies;
-use super::progress::{OUTBOX, OWED};
-use super::{Inner, Member, MemberError, TIMERS, View};
+use super::progress::{OUTBOX, OWED, OWN_COPIES, Tables};
+use super::{Inner, Member, MemberError, Members, TIMERS, View};
 
 /// So many fit in one delivery, however large they are.
 const AT_ONCE: usize = MAX_DELIVERED / 2;
 
 /// For each owed event that enough witnesses have saved: which, and when.
 type Receipts = HashMap<EventId, (Vec<ServerName>, Time)>;
+
+impl Members {
+    /// How many of the events that this server has made as a member of a room may be on no other disk. A membership
+    /// asks its witnesses, also one that has ended. Without one nobody can be asked, so all count that are still kept.
+    pub async fn unsaved_events(
+        &self,
+        room_id: &RoomId,
+        held_create: Option<&Pdu>,
+    ) -> Result<usize, MemberError> {
+        if let Some(member) = self.in_charge(room_id) {
+            return Ok(member.unsaved_event().await?.iter().len());
+        }
+        let suspended = self.suspended.lock().get(room_id).map(Tables::of);
+        let Some(tables) = suspended.or(held_create.map(Tables::of)) else { return Ok(0) };
+        let count = move |database: &mut Database| {
+            [OUTBOX, OWED, OWN_COPIES].into_iter().map(|it| tables.count(database, it)).sum()
+        };
+        Ok(self.services.context.records.run(count).await?)
+    }
+}
 
 impl Member {
     /// Finds out which of our events the heads have ceased to lead to, if they have jumped.
@@ -90,11 +110,7 @@ impl Member {
     }
 
     /// One of our newest acknowledged events, unless enough witnesses say now that they have them: one may have lost its disk since.
-    /// A membership that has ended has nobody to ask.
-    pub async fn unsaved_event(&self) -> Result<Option<EventId>, MemberError> {
-        if self.ending().is_some() {
-            return Ok(None);
-        }
+    async fn unsaved_event(&self) -> Result<Option<EventId>, MemberError> {
         let outbox = self.view.borrow().outbox.clone();
         let mut unconfirmed =
             Vec::from_iter(outbox[..acknowledged(&outbox)].iter().map(|it| it.pdu.clone()));

@@ -52,12 +52,8 @@ pub(super) async fn delete_room(
 ) -> Result<Json<Value>, MatrixError> {
     // A deletion ends only the marks that it has seen.
     server.replicas().require_heard().await?;
-    if let Some(member) = server.members.in_charge(&room_id).filter(|_| !force) {
-        until_none_is_owed(|| async {
-            Ok(member.unsaved_event().await?.iter().len()
-                + server.matrix.owed_notices(&room_id).await?.len())
-        })
-        .await?;
+    if !force {
+        until_none_is_owed(|| count_owed_as_member(&server, &room_id)).await?;
     }
     let mut closed = None;
     if let Some(room) = server.rooms.get(&room_id).filter(|_| !force) {
@@ -94,6 +90,15 @@ async fn close_once_delivered(server: &Server, room: &RoomHandle) -> Result<Arc<
 
 async fn require_delivered(server: &Server, room: &RoomHandle) -> Result<(), MatrixError> {
     until_none_is_owed(|| count_owed(server, room)).await
+}
+
+async fn count_owed_as_member(server: &Server, room_id: &RoomId) -> Result<usize, MatrixError> {
+    let create = server.rooms.get(room_id).map(|it| it.create().clone());
+    let unsaved = server.members.unsaved_events(room_id, create.as_ref()).await?;
+    Ok(match server.members.in_charge(room_id) {
+        Some(_) => unsaved + server.matrix.owed_notices(room_id).await?.len(),
+        None => unsaved,
+    })
 }
 
 async fn count_owed(server: &Server, room: &RoomHandle) -> Result<usize, MatrixError> {
