@@ -13,14 +13,40 @@ use roomstate_event::RoomId;
 use crate::tables::PARTIAL_ROOMS;
 use crate::{Database, Records};
 
-const POSTED: &[u8] = b"posted";
+/// What is listed of a room.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Entry {
+    Partial,
+    /// It is partial, and the operator has posted its create event.
+    Posted,
+    /// That was posted while the room counted as whole, and catching up could yet show that it is not.
+    PostedInDoubt,
+}
+
+impl Entry {
+    fn read(value: &[u8]) -> Self {
+        let posted = [Self::Posted, Self::PostedInDoubt];
+        posted.into_iter().find(|it| it.value() == value).unwrap_or(Self::Partial)
+    }
+
+    fn value(self) -> &'static [u8] {
+        match self {
+            Self::Partial => b"",
+            Self::Posted => b"posted",
+            Self::PostedInDoubt => b"posted in doubt",
+        }
+    }
+
+    fn is_partial(&self) -> bool {
+        *self != Self::PostedInDoubt
+    }
+}
 
 /// The rooms whose history has yet to come. Cheap to clone. The methods that change them block.
 #[derive(Clone)]
 pub struct PartialRooms {
     records: Records,
-    /// For each, whether the operator has posted its create event.
-    rooms: Arc<RwLock<HashMap<RoomId, bool>>>,
+    rooms: Arc<RwLock<HashMap<RoomId, Entry>>>,
     limits: Arc<RwLock<HashMap<RoomId, Weak<u64>>>>,
 }
 
@@ -30,7 +56,7 @@ impl PartialRooms {
         let mut rooms = HashMap::new();
         records.transact(|records| {
             records.each(PARTIAL_ROOMS, |room_id, value| {
-                rooms.insert(RoomId::from(&*String::from_utf8_lossy(room_id)), value == POSTED);
+                rooms.insert(RoomId::from(&*String::from_utf8_lossy(room_id)), Entry::read(value));
             })
         })?;
         Ok(Self { records, rooms: Arc::new(RwLock::new(rooms)), limits: Arc::default() })
@@ -53,27 +79,34 @@ impl PartialRooms {
 
     /// Whether a room has never been whole here.
     pub fn contains(&self, room_id: &RoomId) -> bool {
-        self.rooms.read().contains_key(room_id)
+        self.rooms.read().get(room_id).is_some_and(Entry::is_partial)
     }
 
     /// Whether every room has been whole here.
     pub fn is_empty(&self) -> bool {
-        self.rooms.read().is_empty()
+        !self.rooms.read().values().any(Entry::is_partial)
     }
 
     /// Whether a room is listed, and the operator has posted its create event.
     pub fn is_posted(&self, room_id: &RoomId) -> bool {
-        self.rooms.read().get(room_id) == Some(&true)
+        self.rooms.read().get(room_id) == Some(&Entry::Posted)
     }
 
     /// Lists a room.
     pub fn add(&self, room_id: &RoomId) -> io::Result<()> {
-        self.change(room_id, |entry| entry.or(Some(false)))
+        self.change(room_id, |entry| match entry {
+            None | Some(Entry::Partial) => Some(Entry::Partial),
+            Some(Entry::Posted | Entry::PostedInDoubt) => Some(Entry::Posted),
+        })
     }
 
-    /// Notes that the operator has posted a room's create event, if that room is listed.
-    pub fn note_posted(&self, room_id: &RoomId) -> io::Result<()> {
-        self.change(room_id, |entry| entry.map(|_| true))
+    /// Notes that the operator has posted a room's create event, if that room is listed, or `is_catching_up`
+    /// and so may yet be. The note lasts until [`remove`](Self::remove).
+    pub fn note_posted(&self, room_id: &RoomId, is_catching_up: bool) -> io::Result<()> {
+        self.change(room_id, |entry| match entry {
+            Some(Entry::Partial | Entry::Posted) => Some(Entry::Posted),
+            None | Some(Entry::PostedInDoubt) => is_catching_up.then_some(Entry::PostedInDoubt),
+        })
     }
 
     /// Takes a room off the list.
@@ -99,7 +132,7 @@ impl PartialRooms {
     fn change(
         &self,
         room_id: &RoomId,
-        change: impl Fn(Option<bool>) -> Option<bool>,
+        change: impl Fn(Option<Entry>) -> Option<Entry>,
     ) -> io::Result<()> {
         let entry = || self.rooms.read().get(room_id).copied();
         if change(entry()) == entry() {
@@ -107,13 +140,9 @@ impl PartialRooms {
         }
         // Changes take turns in the transaction, and each shows only once it is durable.
         self.records.transact(|records| match change(entry()) {
-            Some(is_posted) => {
-                records.put(
-                    PARTIAL_ROOMS,
-                    room_id.as_bytes(),
-                    if is_posted { POSTED } else { b"" },
-                )?;
-                records.commit().map(|()| _ = self.rooms.write().insert(room_id.clone(), is_posted))
+            Some(entry) => {
+                records.put(PARTIAL_ROOMS, room_id.as_bytes(), entry.value())?;
+                records.commit().map(|()| _ = self.rooms.write().insert(room_id.clone(), entry))
             }
             None => {
                 records.delete(PARTIAL_ROOMS, room_id.as_bytes())?;

@@ -166,6 +166,13 @@ impl<Content: Readable> Levels<'_, Content> {
     }
 }
 
+/// Whether a user has more power than anybody gets who joins. Without `levels`, that is whether it is a creator.
+pub fn is_privileged(create: &Pdu, levels: Option<&Pdu>, user: &str) -> bool {
+    let levels = Levels { levels, create };
+    levels.outranks_levels(user)
+        || levels.level_of(user) > levels.named("users_default").unwrap_or(0.into())
+}
+
 impl Levels<'_> {
     /// Whether a user may set what a redaction takes from these levels. Synapse judges that as a change.
     pub fn lets_restore(&self, user: &str) -> bool {

@@ -69,6 +69,7 @@ pub use self::handle::{RoomHandle, idle, idle_if};
 pub use self::hearings::Hearings;
 pub(crate) use self::idle_note::IdleNote;
 pub(crate) use self::known_residents::KnownResidents;
+pub use self::levels::is_privileged;
 pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
@@ -358,7 +359,10 @@ impl Rooms {
     /// Notes that the operator has posted or made a room's create event. If the room is whole
     /// nowhere, because its first server lost its disk at once, it then begins here. It blocks.
     pub fn note_posted(&self, room_id: &RoomId) -> Result<(), JobError> {
-        self.context.partial_rooms.note_posted(room_id).map_err(|error| self.fail(room_id, &error))
+        let is_catching_up = !self.context.losses.outstanding_in(room_id).is_empty()
+            || self.get(room_id).is_some_and(|it| !it.summary().standing.is_caught_up());
+        let noted = self.context.partial_rooms.note_posted(room_id, is_catching_up);
+        noted.map_err(|error| self.fail(room_id, &error))
     }
 
     fn add_within(
