@@ -11,3 +11,16 @@
 **Test.** `join-that-went-with-its-only-holder-s-disk-ends` in `tools/known-issues`.
 
 **Cost.** One request to each holder every 20 seconds while a history is stalled. A holder that stays silent still leaves the user at 503, since it may have the join.
+
+## The client had got 200
+
+That fix ended the wait, but the client had been told that it was in the room, and the promise check excused that. A client's join without witnesses was answered after 20 seconds, whether or not the history had come.
+
+**Fix.** It gets 200 only once it would outlast another server's disk: the room is here, or a second resident has taken the join. Otherwise it gets 503, and the fetch goes on.
+
+**What else was weighed.** The newcomer has just checked the whole history, so it could keep that certificate, and build the room from it if the holder loses it. But a certificate leaves out the signature of every event that an origin note covers.
+No server would take such an event, this one included. Waiting for the history in every case would refuse joins of large rooms that are in no danger.
+
+**Test.** `acknowledged-join-outlasts-its-contact-s-disk`, and `join-that-two-residents-hold-waits-for-no-slow-history` for the other side.
+
+**Cost.** The first guest of a room whose history takes over 20 seconds sees an error, and the room a little later. The operator's join is unchanged, since its status names the holders.

@@ -84,7 +84,8 @@ def join_that_went_with_its_only_holder_s_disk_ends():
     it = Invitation()
     with set_up():
         it.meddle = lambda endpoint, *_: NOT_NOW if endpoint in ("heads", "log", "packed") else None
-        it.bob.join(it.room)
+        it.bob.ask("POST", f"join/{escape(it.room)}", {})
+        require(it.ada.membership(it.room, it.bob) == "join", "the join is not taken")
         if not CONTROL:
             restore(it.a, it.backups[it.a])
             log_in(it.ada)

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::room::{RoomSync, newest_loss};
-use super::{Syncing, TIMERS, gossip, hand_over};
+use super::{Syncing, TIMERS, departure, gossip, hand_over};
 use crate::rooms::{
     KnownResidents, excuse_own_events, has_had_user, idle_if, join_contacts, note_residents,
     renew_residents,
@@ -314,10 +314,13 @@ impl Driver {
             })),
             Action::ListJoinedServers => {
                 let is_loss = self.need.is_some_and(|(need, _)| need == Need::Loss);
-                // A start does not wait for those whom a mirror asks only to learn that it is behind.
-                let lacks_source = self.need.is_none() && sync.sources().is_empty();
+                // A start does not wait for those whom a server without a user asks.
+                let (is_caught_up, lacks_source) = (self.need.is_none(), sync.sources().is_empty());
+                let shown = sync.shown();
                 let list = move |room: &mut LiveRoom| {
-                    let asks_anyway = is_loss || lacks_source && !has_had_user(room);
+                    let asks_anyway = is_loss
+                        || is_caught_up && lacks_source && !has_had_user(room)
+                        || is_caught_up && departure::is_unshown(room, &shown)?;
                     joined_servers(room, asks_anyway)
                 };
                 self.tasks.spawn(async move { sync.room.run(Priority::Live, list).await.ok() });
@@ -380,6 +383,9 @@ impl Driver {
             }
             let (files, room_id) = (room.context.room_files.clone(), room.room_id().clone());
             files.copy_marks(&room_id, room.log_mut())?;
+            if room.is_whole() {
+                room.context.partial_rooms.remove(&room_id).map_err(JobError::unavailable)?;
+            }
             room.mark_caught_up();
             renew_residents(room, &sources).map(|()| true)
         };
@@ -410,7 +416,8 @@ async fn take_appointments(room: &RoomHandle, report: &Report) {
 }
 
 /// The servers that may share the room with us. None does while we have no user in it, but it
-/// `asks_anyway` if its own join may have been lost, or if it is a mirror that nobody keeps up to date.
+/// `asks_anyway` if its own join may have been lost, if it is a mirror that nobody keeps up to date,
+/// or if nobody has shown its [departure].
 pub(super) fn joined_servers(room: &mut LiveRoom, asks_anyway: bool) -> Result<Input, JobError> {
     let (state, context) = (room.present().state()?, room.context.clone());
     let is_in_room = asks_anyway || room.has_joined_member(state, &context.settings.name);

@@ -6,6 +6,7 @@
 mod agreement;
 mod askers;
 mod client;
+mod departure;
 mod driver;
 mod entrants;
 mod gossip;

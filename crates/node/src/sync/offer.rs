@@ -11,9 +11,9 @@ use roomstate_protocol::parents::{Effect, Position};
 use roomstate_protocol::sync::chunk;
 use roomstate_protocol::sync::wire::Heads;
 
-use super::Syncing;
 use super::client::Remote;
 use super::entrants::try_overlooked;
+use super::{Syncing, departure};
 use crate::rooms::{is_in_room, join_contacts};
 use crate::{Access, JobError, LiveRoom, Priority, RoomHandle, Source};
 
@@ -26,12 +26,15 @@ const OVERLOOKED_WINDOW: usize = 1 << 16;
 /// How many of the joins that such a server may lack are offered at once. Chance chooses them.
 const MAX_LATER_JOINS: usize = 7;
 
-/// Offers a server that will not let us read all that may change its mind.
+/// Offers a server that will not let us read all that may change its mind. If it has missed a stay
+/// of ours that has ended, our join makes it fetch the rest.
 pub(super) async fn offer_ways_in(remote: Remote<'_>, removals: &[EventId]) {
-    let stand = |room: &mut LiveRoom| {
+    let shown = removals.to_vec();
+    let stand = move |room: &mut LiveRoom| {
         let own = room.context.settings.name.clone();
-        let mut present = room.present();
-        Ok((present.is_in_room(&own)?, present.check_acl(&own).is_ok()))
+        let is_in = room.present().is_in_room(&own)?;
+        let is_allowed = is_in && room.present().check_acl(&own).is_ok();
+        Ok((is_in || departure::is_unshown(room, &shown)?, is_allowed))
     };
     let Ok((true, is_allowed)) = remote.room.run(Priority::Live, stand).await else { return };
     let _ = offer_joins(remote, removals.to_vec()).await;

@@ -228,6 +228,7 @@ async fn after_refusal(
             if has_lost && remote.syncing.context().note_unaware(&request.name).await.is_err() {
                 return Outcome::Undecided;
             }
+            sync.shown_heads.lock().remove(&request.name);
             Outcome::Absent
         }
         ClientError::Refused(error) if error.status == 403 => {
@@ -237,6 +238,7 @@ async fn after_refusal(
                 && let Ok(theirs) = remote.heads_as_removed().await
             {
                 removals.clone_from(&theirs.heads);
+                sync.note_shown(&request.name, &removals);
                 let outcome = Driver::new(remote, sync, request, theirs).run().await;
                 // A room that is catching up has all that it can get once it holds its removal.
                 if outcome == Outcome::Ahead || !sync.room.summary().standing.is_serving() {

@@ -180,6 +180,11 @@ impl RoomSync {
         }
     }
 
+    /// All that the remote servers have last named, unless they have denied holding the room since.
+    pub(super) fn shown(&self) -> Vec<EventId> {
+        self.shown_heads.lock().values().flatten().copied().collect()
+    }
+
     pub(super) fn tell(&self, input: Input) {
         self.machine.lock().handle(now(), input);
         self.wake.notify_one();

@@ -49,10 +49,9 @@ fn a_room_whose_history_is_on_its_way_denies_nothing() {
     let node = with_clients(Node::new()).with_keys(&cast.room.servers.keys()).started();
     let [bob, eve] = ["bob", "eve"].map(|it| Person::register(&node, it));
     let room_id = &*cast.room.manifest.room_id;
-    ok(bob.post(
-        &format!("/join/{}?via={}", escape(room_id), escape(&cast.rogues[0].name)),
-        json!({}),
-    ));
+    let join = format!("/join/{}?via={}", escape(room_id), escape(&cast.rogues[0].name));
+    // It is not acknowledged while only the contact has the room.
+    assert_eq!(bob.post(&join, json!({})).status, 503);
     assert_cannot_tell(room_id, &bob, &eve);
 }
 

@@ -9,10 +9,10 @@ use roomstate_protocol::sync::idle_rooms::{IdleRoom, MAX_SERVERS, Tag, Tagged};
 use roomstate_protocol::sync::wire::{Heads, SHARED_CONTACTS};
 
 use crate::rooms::{Claim, IdleNote, join_contacts, role_as_source};
-use crate::sync::Syncing;
 use crate::sync::heads::heads_for;
 use crate::sync::log::Reader;
 use crate::sync::room::newest_loss;
+use crate::sync::{Syncing, departure};
 use crate::{JobError, LiveRoom, RoomHandle};
 
 /// The room's note, unless it has to stay loaded.
@@ -40,9 +40,10 @@ pub(in crate::sync) fn describe(
     let mut idle = IdleRoom { heads, heads_for_replicas, servers, onlookers };
     let has_others = has_replicas || !has_only_us(room)?;
     let contacts = sync.machine.lock().contacts().progress();
+    let owes_departure = departure::is_unshown(room, &sync.shown())?;
     if idle.heads.heads.has_more_heads
         || idle.heads.heads.amid_backlog
-        || !list_servers(room, contacts, &mut idle)?
+        || !list_servers(room, contacts, owes_departure, &mut idle)?
         || (has_others || !idle.servers.is_empty()) && wants_content(room)?
     {
         return Ok(None);
@@ -59,13 +60,14 @@ pub(in crate::sync) fn describe(
 fn list_servers(
     room: &mut LiveRoom,
     contacts: Vec<(ServerName, Progress)>,
+    owes_departure: bool,
     idle: &mut IdleRoom,
 ) -> Result<bool, JobError> {
     let (context, state) = (room.context.clone(), room.present().state()?);
     let own_name = &context.settings.name;
     let has_user = room.has_joined_member(state, own_name);
     // A server that only holds a room need not tell anybody of its copy.
-    let joined = if has_user { room.joined_servers(state) } else { Vec::new() };
+    let joined = if has_user || owes_departure { room.joined_servers(state) } else { Vec::new() };
     let names = join_contacts(room).map(|it| it.0.clone()).chain(joined);
     let names = names.filter(|name| name != own_name && HostPort::parse(name).is_some());
     let all = BTreeMap::from_iter(names.map(|name| (name, Progress::Silent)).chain(contacts));
