@@ -52,6 +52,7 @@ def folder_from_before_a_move_is_old_after_a_trial_start():
     require_ban_or_loss(server, old, room, user)
 
 
+@must_hold
 def move_gives_no_stranger_the_power_of_a_name():
     """Ada is made an admin of a public room that she has yet to join. Her server is moved as events. Whoever then registers her name
     must not get that power. In the control she has joined."""

@@ -19,6 +19,8 @@ pub struct NamesPast {
     pub is_invited: bool,
     /// What has let it in for its latest stay, if it has had one.
     pub admission: Option<Admission>,
+    /// It has a power that it was given then, and has had ever since.
+    pub has_power: bool,
 }
 
 /// What has let a user into a room.
@@ -51,6 +53,7 @@ impl NamesPast {
                 .any(|it| it.sender() == user && it.origin_server_ts() < before_ts),
             is_invited: line.first().is_some_and(is_older_invite),
             admission: joins.last().map(admission),
+            has_power: false,
         }
     }
 }

@@ -5,6 +5,7 @@
 //!
 //! An older invite locks nothing, since anybody can invite any name, under any date. It only opens no room.
 //! Nor does the membership of a space, unless that space has shown the name to be the account's own.
+//! An older power locks nothing either, since any room can give one to any name. It keeps the user from writing there.
 
 use std::collections::BTreeSet;
 
@@ -25,6 +26,8 @@ enum Doubt {
     OlderInvite,
     /// The user's latest stay may rest on what a lost account was given.
     Stay,
+    /// The user has a power there that is older than the account.
+    OlderPower,
 }
 
 /// That of an account which is made now with the common token, if any loss has ever been accepted.
@@ -56,7 +59,8 @@ pub(crate) async fn undecided_among(
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<Vec<RoomId>, MatrixError> {
     let doubts = doubts_about(api, user, rooms).await?.into_iter();
-    let rooms = Vec::from_iter(doubts.filter(|it| it.1 != Doubt::OlderInvite).map(|it| it.0));
+    let doubts = doubts.filter(|it| matches!(it.1, Doubt::Unanswered | Doubt::Stay));
+    let rooms = Vec::from_iter(doubts.map(|it| it.0));
     let (withheld, new) = (withheld_from(api, user), rooms.clone());
     if rooms.iter().any(|it| !withheld.contains(it)) {
         edit_probation(api, user, move |it| it.withheld.extend(new)).await?;
@@ -95,14 +99,14 @@ async fn edit_probation(
     Ok(())
 }
 
-/// Refuses a join that would answer an invite from before its account.
+/// Refuses a join that would take up an invite or a power from before its account.
 pub(crate) async fn require_no_older_invite(
     api: &Api,
     user: &str,
     room_id: &RoomId,
 ) -> Result<(), MatrixError> {
     let doubts = doubts_about(api, user, || vec![room_id.clone()]).await?;
-    refuse_for(&doubts, Doubt::OlderInvite)
+    refuse_for(&doubts, &[Doubt::OlderInvite, Doubt::OlderPower])
 }
 
 /// Refuses to write into a room in which the user's stay is in doubt. Of another server's room, this one learns that only by the join.
@@ -122,7 +126,7 @@ pub(crate) async fn require_own_stay_in(
     user: &str,
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<(), MatrixError> {
-    refuse_for(&doubts_about(api, user, rooms).await?, Doubt::Stay)
+    refuse_for(&doubts_about(api, user, rooms).await?, &[Doubt::Stay, Doubt::OlderPower])
 }
 
 /// Asks some rooms, unless they have cleared the account. A room does so once, and only after a join.
@@ -149,7 +153,9 @@ async fn doubts_about(
             Some(Admission::Other) | None => false,
         };
         let is_older = past.has_acted;
-        if !is_older && (is_in_doubt || past.is_invited || past.admission.is_none()) {
+        let is_open = is_in_doubt || past.is_invited || past.has_power || past.admission.is_none();
+        if !is_older && is_open {
+            doubts.extend(past.has_power.then(|| (room_id.clone(), Doubt::OlderPower)));
             doubts.extend(past.is_invited.then(|| (room_id.clone(), Doubt::OlderInvite)));
             doubts.extend(is_in_doubt.then_some((room_id, Doubt::Stay)));
             continue;
@@ -169,18 +175,23 @@ pub(crate) async fn reader(api: &Api, user: &str, room_id: &RoomId) -> Result<Re
     api.limits.reads.take(user, 1)?;
     let reader = api.users.reader(user, room_id).await?;
     let doubts = doubts_about(api, user, || vec![room_id.clone()]).await?;
-    refuse_for(&doubts, Doubt::Unanswered).and(refuse_for(&doubts, Doubt::Stay)).map(|()| reader)
+    refuse_for(&doubts, &[Doubt::Unanswered, Doubt::Stay]).map(|()| reader)
 }
 
-fn refuse_for(doubts: &[(RoomId, Doubt)], doubt: Doubt) -> Result<(), MatrixError> {
-    match doubt {
-        _ if doubts.iter().all(|it| it.1 != doubt) => Ok(()),
-        Doubt::Unanswered => Err(errors::unavailable(
+fn refuse_for(doubts: &[(RoomId, Doubt)], kinds: &[Doubt]) -> Result<(), MatrixError> {
+    match kinds.iter().find(|kind| doubts.iter().any(|it| it.1 == **kind)) {
+        None => Ok(()),
+        Some(Doubt::Unanswered) => Err(errors::unavailable(
             "no server of that room has shown whether your name is older than your account",
         )),
-        Doubt::OlderInvite | Doubt::Stay => Err(MatrixError::forbidden(
+        Some(Doubt::OlderInvite | Doubt::Stay) => Err(MatrixError::forbidden(
             "the invite or the space that lets you into that room may be that of an account which the server \
              has lost. Leave the room, and ask for a new invite",
+        )),
+        Some(Doubt::OlderPower) => Err(MatrixError::forbidden(
+            "your name had a power in that room before your account was made, so that may be an account's which \
+             the server has lost. Have the room take that power away, or the operator add your name to \
+             `client.returned_names`",
         )),
     }
 }

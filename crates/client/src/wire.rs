@@ -78,7 +78,10 @@ impl Routes {
                 Box::pin(async move {
                     require_own_name(&api, &user).await?;
                     let answer = handling.await?;
-                    require_own_name(&api, &user).await.map(|()| answer)
+                    // The request may have shown the name to be a lost one. That withholds what it has read,
+                    // but what it has written is done, and a refusal would say otherwise.
+                    let is_own = require_own_name(&api, &user).await;
+                    if R::METHOD == Method::GET { is_own.map(|()| answer) } else { Ok(answer) }
                 })
             }
             Err(refusal) => std::future::ready(Err(refusal)).boxed(),

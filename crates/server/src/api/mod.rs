@@ -22,6 +22,7 @@ mod losses;
 mod member;
 mod members;
 pub(crate) mod offline;
+mod older_power;
 mod openapi;
 mod overview;
 mod partial;

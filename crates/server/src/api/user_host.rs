@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::client_joins::{basis_of, join, note_leave, until_in_force};
+use super::older_power::{self, POWER_LEVELS};
 use super::place::Place;
 use super::rooms::send_event;
 use super::stranded_invites;
@@ -273,7 +274,8 @@ fn past_on_resident(
     let line = Vec::from_iter(std::iter::successors(entry, |&it| room.replaced_at(it)));
     let line = line.into_iter().map(|it| room.event_at(it)).collect::<Result<Vec<_>, _>>()?;
     let rules = room.get(state, JOIN_RULES, "").map(|id| room.held(&id)).transpose()?;
-    Ok(NamesPast { has_acted, ..NamesPast::of(user, &line, rules.as_ref(), before_ts) })
+    let has_power = older_power::on_resident(room, user, before_ts)?;
+    Ok(NamesPast { has_acted, has_power, ..NamesPast::of(user, &line, rules.as_ref(), before_ts) })
 }
 
 /// Follows a user's memberships back from the newest state that a member may read, if there is one.
@@ -282,7 +284,7 @@ async fn past_on_member(
     user: &str,
     before_ts: i64,
 ) -> Result<Option<NamesPast>, MatrixError> {
-    let keys = [(MEMBER, user), (JOIN_RULES, "")];
+    let keys = [(MEMBER, user), (JOIN_RULES, ""), (POWER_LEVELS, "")];
     let entries = match (member.ending(), member.snapshot()) {
         (None, _) => member.entries_with_own(&keys).await?,
         (Some(_), Some(last)) => {
@@ -292,7 +294,7 @@ async fn past_on_member(
         }
         (Some(_), None) => return Ok(None),
     };
-    let [mut entry, rules] =
+    let [mut entry, rules, levels] =
         keys.map(|key| entries.iter().find(|it| it.event_type() == key.0).cloned());
     let mut line = Vec::new();
     while let Some(event) = entry {
@@ -304,5 +306,8 @@ async fn past_on_member(
         let mut cited = try_join_all(cited).await?.into_iter().map(|it| it.pdu);
         entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(user));
     }
-    Ok(Some(NamesPast::of(user, &line, rules.as_ref(), before_ts)))
+    let past = NamesPast::of(user, &line, rules.as_ref(), before_ts);
+    let has_power =
+        !past.has_acted && older_power::on_member(member, levels, user, before_ts).await?;
+    Ok(Some(NamesPast { has_power, ..past }))
 }

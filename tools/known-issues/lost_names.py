@@ -1,0 +1,79 @@
+"""A lost account's name that is registered again, in the rooms of other servers."""
+from lib import clients
+from lib.clients import Person, accept_loss, become_member, homeserver
+from lib.federation import escape, patiently, start_all
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
+
+
+@set_up()
+def register_after_a_loss(server, is_given_back):
+    """The server loses its disk, and Ada's name is registered with the common token, unless the operator gives it back."""
+    server.wipe()
+    server.launch()
+    accept_loss(server)
+    server.kill()
+    server.flags += ["--set=client.registration_token=a-new-token", *["--set=client.returned_names=ada:hers"] * is_given_back]
+    server.start()
+    clients.TOKEN = "hers" if is_given_back else "a-new-token"
+    return Person(server, "ada")
+
+
+@must_hold
+def refused_join_of_a_locked_account_is_not_made():
+    """Ada has once been in Bob's room. Her server loses its disk, and her name is registered again. Bob invites her. If her join is
+    refused, she must not be in the room, and in any case she must read nothing. In the control the operator gives her name back."""
+    with set_up():
+        start_all([a := homeserver("A"), b := homeserver("B")])
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        ada.join(room := bob.create(preset="private_chat", invite=[ada.id]), b)
+        ada.leave(room)
+        require(within(20, lambda: bob.membership(room, ada) == "leave"), "the leave does not arrive")
+        bob.do(room, "invite", ada := register_after_a_loss(a, CONTROL))
+        require(within(20, lambda: room in ada.sync()["invite"]), "the invite does not arrive")
+    reply = ada.ask("POST", f"join/{escape(room)}", {})
+    require(reply.status != 403 or not within(5, lambda: bob.membership(room, ada) == "join"), f"she is in the room, although her join got {reply}")
+    replies = [ada.ask_in(room, "GET", "messages", dir="b"), ada.ask("GET", "sync"), ada.try_to_say(room)]
+    require(all(it.status == (200 if CONTROL else 403) for it in replies), f"a page, a sync and a send get {', '.join(map(str, replies))}")
+
+
+def require_no_older_power(is_member):
+    with set_up():
+        b, witness = homeserver("B"), homeserver("W")
+        a = homeserver("A", [], [witness] * is_member)
+        start_all([a, b, witness])
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        Person(witness, "will").join(room := bob.create(), b)
+        bob.set_level(room, ada, 50)
+        ada = register_after_a_loss(a, CONTROL)
+        for level in 1, 2:
+            bob.set_level(room, "@other:other.invalid", level)
+        is_member and become_member(a, room, b)
+
+    def ban():
+        patiently(20, lambda: ada.ask("POST", f"join/{escape(room)}", {}, server_name=b.name))
+        return patiently(20, lambda: ada.ask_in(room, "POST", "ban", {"user_id": "@cy:other.invalid"}))
+    require((reply := ban()).status == (200 if CONTROL else 403), f"a ban with the older power gets {reply}")
+    bob.set_level(room, ada, 0)
+    bob.set_level(room, ada, 50)
+    eventually(20, lambda: require((reply := ban()).status == 200, f"a ban with a power that was given anew gets {reply}"))
+
+
+@must_hold
+def resident_gives_no_stranger_the_power_of_a_lost_name():
+    """Ada is made a moderator of Bob's public room, which she has yet to join. Her server loses its disk, her name is registered again,
+    and the power levels change twice. That account must not ban until Bob has taken the power and given it anew.
+    In the control the operator gives her name back."""
+    require_no_older_power(is_member=False)
+
+
+@must_hold
+def member_gives_no_stranger_the_power_of_a_lost_name():
+    """The same on a member server."""
+    require_no_older_power(is_member=True)
+
+
+run([
+    refused_join_of_a_locked_account_is_not_made,
+    resident_gives_no_stranger_the_power_of_a_lost_name,
+    member_gives_no_stranger_the_power_of_a_lost_name,
+], seconds=200)
