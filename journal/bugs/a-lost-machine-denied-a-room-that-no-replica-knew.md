@@ -28,8 +28,8 @@ For the same reason, a room that was in doubt at that moment was never taken bac
 
 ## What remains
 
-A first `/sync` and `joined_rooms` leave that room out: `first-sync-leaves-out-no-room-that-may-be-lost` is expected to fail.
-Take two runs in which the machine is replaced. In one the server never ran without its replica, and in the other it did and made a room. The new disk, the replica and the request are the same in both.
-The first must be answered without the operator, and nothing can name the room in the second.
+Nothing can name that room to a client without a token. Take two runs in which the machine is replaced. In one the server never ran without its replica, and in the other it did and made a room.
+The new disk, the replica and the request are the same in both, so the only answer that is right in both is a refusal.
 
-For a first sync, a 503 would be right in both runs, but would keep new clients out until `accept-loss` after every replaced machine. That was not built.
+A first `/sync` and `joined_rooms` used to leave the room out. They now get 503 until `accept-loss`, and so do the local API's list of a user's rooms and its first stream. That keeps new clients out after every replaced machine,
+until the operator has run that command. The test is `first-sync-leaves-out-no-room-that-may-be-lost`.

@@ -105,11 +105,14 @@ def sync_takes_back_no_room_before_its_loss_is_accepted():
         require(not ada.ok("GET", "sync", since=reply.json["next_batch"])["rooms"]["leave"], "the leave comes twice")
 
 
+@must_hold
 def first_sync_leaves_out_no_room_that_may_be_lost():
     """As below, for a client without a token. A list of its rooms must have that one, or be refused."""
-    _, ada, room, _ = lose_a_room_that_no_replica_knows()
+    server, ada, room, _ = lose_a_room_that_no_replica_knows()
     for path in "sync", "joined_rooms":
         require((reply := ada.ask("GET", path)).status == 503 or room.encode() in reply.body, f"/{path} gives {reply}")
+    server.do("accept-loss")
+    require((reply := patiently(20, lambda: ada.ask("GET", "sync"))).status in (200, 401), f"once the loss is accepted, /sync gives {reply}")
 
 
 @must_hold

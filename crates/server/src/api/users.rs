@@ -113,6 +113,7 @@ pub(super) async fn rooms(
     Path(user_id): Path<String>,
 ) -> Result<Json<UserRooms>, MatrixError> {
     server.author().require_own_user(&user_id)?;
+    server.users()?.require_every_room()?;
     let rooms = server.users()?.rooms_of(&user_id).await?.into_iter().map(|room| UserRoom {
         membership: room.membership(),
         status: room.status().cloned(),

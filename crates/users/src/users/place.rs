@@ -55,8 +55,20 @@ impl Users {
         Ok(rooms)
     }
 
+    /// Refuses an answer that would pass for all of a user's rooms, while a loss may have taken one that nothing names.
+    pub fn require_every_room(&self) -> Result<(), JobError> {
+        match self.host.may_have_had_other_rooms() {
+            true => Err(JobError::unavailable(
+                "this server has lost its disk and its notes, and may have had rooms that no replica knows. \
+                 Its operator ends this wait by `roomstate accept-loss`",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// The rooms that a user has joined, for an answer that cannot name those that are [not covered](Self::not_covered).
     pub async fn all_joined_rooms(&self, user: &str) -> Result<Vec<RoomId>, JobError> {
+        self.require_every_room()?;
         let following = self.following().await?;
         for room_id in self.host.member_rooms() {
             if self.is_restored(&room_id) && following.may_lack(&room_id, user) {

@@ -82,6 +82,9 @@ impl Users {
         wanted: impl Fn(&UserRoom) -> bool,
     ) -> Result<News, JobError> {
         self.host.require_room_list()?;
+        if token.is_none() {
+            self.require_every_room()?;
+        }
         let following = self.following().await?;
         let index = &following.index;
         let (point, named) = token.map(|it| (it.point, it.rooms)).unzip();
