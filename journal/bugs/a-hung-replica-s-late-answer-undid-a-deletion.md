@@ -6,10 +6,12 @@
 
 **Cause.** A join asks each replica for deletions of a moment ago. Whenever one answered, it ended the newest deletion of every replica, also one that had been made since. That came with [the row that names a deletion](a-new-join-missed-a-replica-s-deletion-or-undid-a-later-one.md).
 
-**Fix.** A replica's answer ends only that replica's deletion.
+**The first fix** had a replica's answer end only that replica's deletion. A replica that deleted the room again while that one request to it hung, and other requests passed, still lost its deletion.
 
-**Test.** The scenario `hung-replica-s-late-answer-undoes-no-deletion`.
+**Fix.** A join ends only the deletions that it has seen before it is answered. It waits two seconds for the replicas, and no later answer counts.
 
-**Cost.** None.
+**What else was weighed.** A late answer could count unless its deletion had seen the join. But a replica that is cut off, and deletes the room after the join, has not seen it. Without clocks, only the join's answer orders the two.
 
-**What remains.** By reading, a replica that deletes the room again while that one request to it hangs, and other requests pass, still loses its deletion.
+**Test.** The scenarios `hung-replica-s-late-answer-undoes-no-deletion` and `late-answer-undoes-no-deletion-of-the-replica-that-gives-it`.
+
+**Cost.** The join of a deleted room takes two seconds longer while a replica hangs. If that replica's deletion has not reached the joining server, it stands, and its refusal names `--undo`.

@@ -1,11 +1,16 @@
-# The record of a new join goes with the joiner's disk
+# The record of a new join went with the joiner's disk
 
-**How it shows.** Three replicas have deleted a room. One joins it again while the third is cut off, and then loses its disk. The third goes on refusing the room.
+**How it showed.** Three replicas had deleted a room. One joined it again while the third was cut off, and then lost its disk. The third went on refusing the room.
 
 **Found by.** A model that tested the replicas.
 
-**Cause.** By reading, `rejoins` is not among the tables that a refilled server takes back.
+**Cause.** The replicas kept the rows of `rejoins`, but it was not among the tables that a refilled server takes back.
 
-**Fix.** None has been tried. Adding it to `copied::TABLES` should do.
+**What failed.** Adding it there was not enough. The third replica had asked for the refilled server's rows before those came back, and from then on asked only for higher versions.
+So no row that was handed back, in any table, reached a replica that lacked it, until one of the two restarted.
 
-**Test.** The scenario `join-ends-a-replica-s-refusal-after-the-joiner-s-lost-disk`, which is expected to fail.
+**Fix.** The table is taken back, and a server that has been handed back a row of its own has its replicas take all its rows again.
+
+**Test.** The scenario `join-ends-a-replica-s-refusal-after-the-joiner-s-lost-disk`.
+
+**Cost.** Each replica reads the rows once more after a refill.

@@ -5,9 +5,10 @@ from lib.federation import API, Server, escape, patiently, start_all
 from lib.joins import try_send
 from lib.members import Links
 from lib.replicas import replicas
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 
+@must_hold
 def join_ends_a_replica_s_refusal_after_the_joiner_s_lost_disk():
     """Three replicas have deleted a room. A joins it again while C is cut off, and then loses its disk. The cut heals, and A refills.
     C must hold the room again, or the other two have no spare. In the control A only restarts."""

@@ -118,6 +118,8 @@ pub fn merge(records: &mut Database, row: &Row) -> io::Result<bool> {
     }
     if row.owner.is_none() {
         count_on_from(records, row.version)?;
+        // The other replicas may lack it.
+        records.has_rows_to_copy = true;
     }
     row.store(records).map(|()| true)
 }

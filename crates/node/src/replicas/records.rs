@@ -4,7 +4,7 @@
 //! waits for it. After a start it takes all that each of them has: its own rows, and those of the others.
 
 use std::collections::HashMap;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use axum::extract::{Query, State};
 use axum::routing::post;
@@ -34,8 +34,9 @@ const MAX_PAGE_BYTES: usize = 128 << 20;
 
 /// How far each replica's rows have been taken since our start.
 pub(super) struct Taken {
-    /// Tells the replicas that we have restarted, perhaps with another disk.
-    run: u32,
+    /// Tells the replicas that we may have rows below the version that they have taken: we have restarted, perhaps
+    /// with another disk, or a replica has handed some back.
+    run: AtomicU32,
     by_replica: HashMap<ServerName, Mutex<Option<Progress>>>,
     /// Held from storing rows of our own until they have taken effect, so that the newest does so last.
     restoring: Mutex<()>,
@@ -86,7 +87,7 @@ struct Changed {
 impl Taken {
     pub fn new(replicas: &[ServerName]) -> Self {
         let by_replica = replicas.iter().map(|name| (name.clone(), Mutex::default())).collect();
-        Self { run: rand::random(), by_replica, restoring: Mutex::default() }
+        Self { run: rand::random::<u32>().into(), by_replica, restoring: Mutex::default() }
     }
 }
 
@@ -250,7 +251,7 @@ async fn take_rows(
     loop {
         let RowPage { rows, progress } = ask(replicas, replica, ROWS_PATH, &query).await?;
         if at_first_page.get_or_insert(progress).run != progress.run {
-            return Err(ClientError::BadResponse("it has restarted meanwhile".into()));
+            return Err(ClientError::BadResponse("its rows have changed meanwhile".into()));
         }
         query.after = rows.last().map(|it| base64::encode(it.name())).unwrap_or_default();
         let is_last = rows.iter().map(Row::bytes).sum::<usize>() < PAGE_BYTES;
@@ -277,6 +278,7 @@ async fn merge(
     let has_own_rows =
         hand_back.is_some() || rows.iter().any(|row| row.owner.as_deref() == Some(&*own_name));
     let _alone = if has_own_rows { Some(replicas.0.taken.restoring.lock().await) } else { None };
+    let shared = replicas.0.clone();
     let merge = move |records: &mut Database| {
         let mut changed = Vec::new();
         for row in rows {
@@ -290,6 +292,9 @@ async fn merge(
         }
         if let Some(hand_back) = hand_back.take_if(|_| is_last) {
             changed.extend(hand_back.finish(records)?);
+        }
+        if changed.iter().any(|row: &Row| row.owner.is_none()) {
+            shared.taken.run.fetch_add(1, Ordering::AcqRel);
         }
         Ok((changed, hand_back))
     };
@@ -333,7 +338,8 @@ async fn serve_rows(
     State(replicas): State<Replicas>,
     request: Signed,
 ) -> Result<Json<RowPage>, MatrixError> {
-    let (RowQuery { after, taken }, run) = (request.json()?, replicas.0.taken.run);
+    let (RowQuery { after, taken }, run) =
+        (request.json()?, replicas.0.taken.run.load(Ordering::Acquire));
     if !replicas.0.context.is_replica(&request.origin) {
         return Ok(Json(RowPage { rows: Vec::new(), progress: Progress { run: 0, version: 0 } }));
     }

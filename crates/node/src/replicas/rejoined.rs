@@ -1,8 +1,11 @@
 //! Ending the replicas' refusal of a deleted room that one of them has joined, or none could save a copy of its
 //! events. [`rejoins`] has the rule.
 
+use futures::future::join_all;
 use roomstate_event::{RoomId, ServerName};
+use roomstate_protocol::Timers;
 use roomstate_store::rejoins;
+use tokio::time::timeout;
 
 use super::{Replicas, records};
 use crate::{JobError, errors};
@@ -18,29 +21,19 @@ impl Replicas {
         if names.is_empty() {
             return Ok(was_deleted);
         }
-        let is_rejoin = self.store_rejoin(room_id, names.clone()).await? || was_deleted;
-        if is_rejoin {
-            self.reread_room_lists();
+        if !(self.store_rejoin(room_id, &names).await? || was_deleted) {
+            return Ok(false);
         }
-        // A deletion of a moment ago may not have got here yet. The join does not wait for a silent replica.
-        for name in names.into_iter().filter(|_| is_rejoin) {
-            let (replicas, room_id) = (self.clone(), room_id.clone());
-            self.0.context.stop.spawn(async move {
-                if records::take_changed_rows(&replicas, &name).await.is_ok() {
-                    // The others may have deleted the room again by now. A failure stops the server.
-                    let _ = replicas.store_rejoin(&room_id, vec![name]).await;
-                }
-            });
-        }
-        Ok(is_rejoin)
+        self.reread_room_lists();
+        // A deletion of a moment ago may not have got here yet. One that comes after the join's answer may be later
+        // than the join, so that of a silent replica stands.
+        let taking = join_all(names.iter().map(|name| records::take_changed_rows(self, name)));
+        let _ = timeout(Timers::DEFAULT.replicas.rejoin_patience, taking).await;
+        self.store_rejoin(room_id, &names).await.map(|_| true)
     }
 
-    async fn store_rejoin(
-        &self,
-        room_id: &RoomId,
-        names: Vec<ServerName>,
-    ) -> Result<bool, JobError> {
-        let room_id = room_id.clone();
+    async fn store_rejoin(&self, room_id: &RoomId, names: &[ServerName]) -> Result<bool, JobError> {
+        let (room_id, names) = (room_id.clone(), names.to_vec());
         self.0.context.records.run(move |it| rejoins::note(it, &room_id, &names)).await
     }
 }

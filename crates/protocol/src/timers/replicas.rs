@@ -30,6 +30,8 @@ timers! {
     catching_up_patience: Duration = millis(250),
     /// A deletion waits this long for the room's last events to reach the other servers, and is then refused.
     deletion_patience: Duration = secs(10),
+    /// The join of a deleted room waits this long for a replica to say whether it has deleted the room too.
+    rejoin_patience: Duration = secs(2),
     /// A server that waits for its replicas repeats an unanswered request after this long, and asks
     /// again this soon after one has failed.
     insisting: Duration = millis(750),

@@ -90,9 +90,9 @@ super::declare! {
     PLANS = "plans", Pending, Copied, Content;
     /// By room, the marks that were posted, whose redactions may resolve only later.
     POSTED_MARKS = "posted marks", Room(Id), Derived, Plain;
-    /// A replica, a room and the version of its deletion there, as a key without a value. Only that replica's copy is
-    /// ever read.
-    REJOINS = "rejoins", Lasting, ThisDisk, Plain;
+    /// A replica, a room and the version of its deletion there, as a key without a value.
+    /// Only that replica reads it.
+    REJOINS = "rejoins", Lasting, Copied, Plain;
     /// The kicks and bans of which an invited or knocking server has yet to be told, by event ID.
     REMOVAL_NOTICES = "removal notices", Pending, Copied, Content;
     /// The unfinished renewals of moderators' bans, each under a random key.
