@@ -357,13 +357,11 @@ def user_is_not_refused_after_its_join_got_200():
         Front(links, b, a).meddle = meddle
         ada, bob = Person(a, "ada"), Person(b.start(), "bob")
         room = ada.create()
-    if (join := bob.ask("POST", f"join/{escape(room)}", {}, server_name=a.name)).status in BUSY:
-        return f"the join gets {join}"
-    with set_up():
-        require(join.status == 200 and ada.membership(room, bob) == "join", f"the join gets {join}")
+        join = bob.ask("POST", f"join/{escape(room)}", {}, server_name=a.name)
+        require(join.status in (200, 503) and ada.membership(room, bob) == "join", f"the join gets {join}")
     replies = {"a send": bob.try_to_say(room), "a page": bob.ask_in(room, "GET", "messages", dir="b"), "a leave": bob.ask_in(room, "POST", "leave", {})}
     refused = [f"{what} gets {it}" for what, it in replies.items() if it.status not in (200, *BUSY)]
-    require(not refused, f"the join got 200, and {', '.join(refused)}")
+    require(not refused, f"the join got {join.status}, and {', '.join(refused)}")
 
 
 @must_hold
