@@ -334,6 +334,10 @@ fn join(f: &mut Formatter<'_>, join: &JoinOverview) -> fmt::Result {
     write!(f, "\n    {} through {}", Printable(&it.user), Printable(&it.sender))?;
     list(f, "lacks the ancestor", &it.missing, it.missing.len())?;
     list(f, "refused by", &it.refused_by, it.refused_by.len())?;
+    if let Some(advice) = it.advice.as_ref().filter(|_| it.stage == Stage::Unverified) {
+        let label = if it.stalled { "stalled" } else { "held up" };
+        write!(f, "\n    {}: {}", style(label).yellow(), Printable(advice))?;
+    }
     it.error.iter().try_for_each(|error| write!(f, "\n    {}", style(Printable(error)).red()))
 }
 

@@ -71,6 +71,11 @@ impl ClientApi {
         Ok(())
     }
 
+    /// Whether a user has registered through this API.
+    pub fn has_account(&self, user: &str) -> bool {
+        self.0.accounts.exists(user)
+    }
+
     /// Refuses unless a user may have this server hold one more room. The result keeps that place.
     pub async fn reserve_room(
         &self,

@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
+use rand::seq::SliceRandom;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_node::keys::Verified;
@@ -15,13 +16,16 @@ use roomstate_node::rooms::add_join_contact;
 use roomstate_node::sync::missing_to_ask;
 use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_protocol::Timers;
-use roomstate_room::{Inserted, Position};
+use roomstate_room::{Answer, Inserted, Position};
 
 use super::Matrix;
 use super::RemoteHistory;
 
 /// The longest gap that is filled, in pages of a hundred events.
 const MAX_BRIDGED_PAGES: usize = 5_000;
+
+/// How many events a server is asked for that may have none of the history.
+const SAMPLED: usize = 3;
 
 /// Missing parents, each with the depth of a child, so that the newest sort last.
 type Frontier = BTreeSet<(u64, EventId)>;
@@ -31,6 +35,8 @@ pub(crate) struct Backfill<'a> {
     matrix: &'a Matrix,
     history: RemoteHistory<'a>,
     frontier: Frontier,
+    /// If only the ancestors of our join are wanted: that join, and the server that has taken it.
+    below: Option<(EventId, &'a ServerName)>,
     /// Whether an event came redacted that counts only whole.
     pub was_given_redacted: bool,
 }
@@ -38,7 +44,21 @@ pub(crate) struct Backfill<'a> {
 impl<'a> Backfill<'a> {
     pub fn new(matrix: &'a Matrix, room: &'a RoomHandle, holder: &'a ServerName) -> Self {
         let history = RemoteHistory { matrix, room, holder };
-        Self { matrix, history, frontier: Frontier::new(), was_given_redacted: false }
+        Self { matrix, history, frontier: Frontier::new(), below: None, was_given_redacted: false }
+    }
+
+    /// Takes only the ancestors of our `join`. Its hashes vouch for those whoever brings them, so they count as
+    /// delivered by the `contact` that has taken it, and the holder needs no place in the room and gains none.
+    pub fn only_below(self, join: EventId, contact: &'a ServerName) -> Self {
+        Self { below: Some((join, contact)), ..self }
+    }
+
+    /// Asks for a few of the missing events, and says whether the holder has brought any.
+    pub async fn sample(&mut self) -> Result<bool, ClientError> {
+        let mut seeds = self.missing_to_ask().await?;
+        seeds.truncate(SAMPLED);
+        let events = self.history.sample(&seeds).await?;
+        self.absorb(&seeds, events).await
     }
 
     /// Fetches for as long as that brings something new. `progress` is called after each page.
@@ -58,8 +78,7 @@ impl<'a> Backfill<'a> {
 
     /// Does that for the first few of these events, which the holder has named to us.
     pub(crate) async fn bridge_from(&mut self, ids: &[EventId]) -> Result<(), ClientError> {
-        self.frontier =
-            ids.iter().take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, *id)).collect();
+        self.begin_at(ids);
         let (mut pages, began) = (Vec::new(), Instant::now());
         while !self.frontier.is_empty() {
             if pages.len() == MAX_BRIDGED_PAGES
@@ -67,24 +86,40 @@ impl<'a> Backfill<'a> {
             {
                 return Err(ClientError::BadResponse("the gap has no end".into()));
             }
-            let seeds = self.seeds();
-            let events = ancestry(&seeds, self.history.backfill(&seeds).await?);
-            self.frontier.retain(|(_, id)| !events.is_empty() || !seeds.contains(id));
-            self.pass(&events);
-            // Saving nothing still takes what the room holds off the frontier.
-            self.save(Vec::new()).await.map_err(ClientError::Refused)?;
-            pages.push(seeds);
+            pages.push((self.seeds(), self.descend().await?.len()));
         }
         let RemoteHistory { room, holder, .. } = self.history;
-        while let Some(seeds) =
+        while let Some((seeds, count)) =
             pages.pop().filter(|_| began.elapsed() < 2 * Timers::DEFAULT.matrix.gap_descent)
         {
-            let events = ancestry(&seeds, self.history.backfill(&seeds).await?);
+            // The pages may have become smaller since.
+            let mut events = Vec::new();
+            self.begin_at(&seeds);
+            while events.len() < count && !self.frontier.is_empty() {
+                events.extend(self.descend().await?);
+            }
+            events.sort_by_key(Pdu::depth);
             let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full);
             let delivery = Delivery::ancestors(Source::Fetched(holder.into()));
             intake::deliver(room, delivery, Priority::Bulk, events.await).await?;
         }
         Ok(())
+    }
+
+    fn begin_at(&mut self, ids: &[EventId]) {
+        self.frontier =
+            ids.iter().take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, *id)).collect();
+    }
+
+    /// Moves the frontier down by one page, which it returns unchecked and does not save.
+    async fn descend(&mut self) -> Result<Vec<Pdu>, ClientError> {
+        let seeds = self.seeds();
+        let events = ancestry(&seeds, self.history.backfill(&seeds).await?);
+        self.frontier.retain(|(_, id)| !events.is_empty() || !seeds.contains(id));
+        self.pass(&events);
+        // Saving nothing still takes what the room holds off the frontier.
+        self.save(Vec::new()).await.map_err(ClientError::Refused)?;
+        Ok(events)
     }
 
     /// Takes what the room misses from the state at an event. Synapse redacts history that its
@@ -128,8 +163,13 @@ impl<'a> Backfill<'a> {
     }
 
     async fn missing_to_ask(&self) -> Result<Vec<EventId>, ClientError> {
-        let holder = self.history.holder.clone();
-        let list = move |room: &mut LiveRoom| Ok(missing_to_ask(room, &holder));
+        let (holder, join) = (self.history.holder.clone(), self.below.map(|it| it.0));
+        let list = move |room: &mut LiveRoom| {
+            let Some(join) = join else { return Ok(missing_to_ask(room, &holder)) };
+            let mut missing = missing_below(room, join)?;
+            missing.shuffle(&mut rand::rng());
+            Ok(missing)
+        };
         Ok(self.history.room.run(Priority::Bulk, list).await?)
     }
 
@@ -146,7 +186,8 @@ impl<'a> Backfill<'a> {
 
     async fn save(&mut self, events: Vec<Verified>) -> Result<bool, MatrixError> {
         let RemoteHistory { room, holder, .. } = self.history;
-        let delivery = Delivery::new(Source::Fetched(holder.into()));
+        let deliverer = self.below.map_or(holder, |(_, contact)| contact);
+        let delivery = Delivery::new(Source::Fetched(deliverer.into()));
         let outcomes = intake::deliver(room, delivery, Priority::Bulk, events).await?;
         let mut frontier = std::mem::take(&mut self.frontier);
         let keep_missing = move |room: &mut LiveRoom| {
@@ -156,6 +197,14 @@ impl<'a> Backfill<'a> {
         self.frontier = room.run(Priority::Bulk, keep_missing).await?;
         Ok(outcomes.iter().flatten().any(|inserted| *inserted != Inserted::Duplicate))
     }
+}
+
+/// Some of the ancestors that an event waits for. They are the same ones until one of them comes.
+pub(crate) fn missing_below(room: &mut LiveRoom, id: EventId) -> Result<Vec<EventId>, JobError> {
+    Ok(match room.answer(&id)? {
+        Answer::Waiting { missing } => missing,
+        _ => Vec::new(),
+    })
 }
 
 /// Replaces the room's redacted copies with what a server has in the state before `at`. Under a

@@ -20,6 +20,7 @@ mod history;
 mod invites;
 mod join;
 mod knocks;
+mod listing;
 mod members;
 mod membership;
 mod newcomers;

@@ -1,13 +1,15 @@
 //! Asking a server that speaks only Matrix for events. Their signatures are still to be checked.
 
-use roomstate_event::json::{self, Raw};
-use roomstate_event::{EventId, Pdu, ServerName};
-use roomstate_federation::{Client, ClientError, Lane, Request};
+use std::collections::HashSet;
+
+use roomstate_event::{EventId, MAX_INPUT_BYTES, Pdu, ServerName, json};
+use roomstate_federation::{Client, ClientError, Lane, Request, now};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::sync::waiter_known_to;
-use roomstate_node::{LiveRoom, Priority, RoomHandle, errors};
+use roomstate_node::{LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
+use roomstate_protocol::join::plain::PageSizes;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
@@ -16,12 +18,15 @@ use ruma::api::federation::event::{
 };
 use serde::Deserialize;
 
-use super::Matrix;
-use super::history::{MAX_EVENTS, MissingEvents};
-use super::wire::{self, Transaction, id};
+use super::wire::{self, id};
+use super::{Matrix, listing};
 
-const MAX_PAGE_BYTES: usize = 8 << 20;
-const MAX_STATE_BYTES: usize = 128 << 20;
+/// The events of a state take a third of this, if they are full of escaped letters.
+const MAX_STATE_BYTES: usize = 384 << 20;
+/// A list of IDs is read whole.
+const MAX_ID_LIST_BYTES: usize = 128 << 20;
+/// A state with more entries that cannot be parsed is not taken.
+const MAX_UNREADABLE: usize = 1 << 16;
 /// Synapse cites no more of its forward extremities than this.
 const MOST_PARENTS: usize = 10;
 
@@ -31,19 +36,8 @@ struct Parents {
 }
 
 #[derive(Deserialize)]
-struct State {
-    pdus: Vec<Raw>,
-    auth_chain: Vec<Raw>,
-}
-
-#[derive(Deserialize)]
 struct Typed {
     r#type: String,
-}
-
-#[derive(Deserialize)]
-struct AuthChain {
-    auth_chain: Vec<Raw>,
 }
 
 /// One room's history on another server.
@@ -81,10 +75,14 @@ impl RemoteHistory<'_> {
     }
 
     /// A Synapse whose last user has left still makes templates, but refuses the events that they cite.
+    /// Conduit may refuse an event of our own although it is in the room, since it hides our join from us.
     async fn has_left(&self, tips: &[EventId]) -> Result<bool, ClientError> {
-        let tips = tips.to_vec();
-        let find =
-            move |room: &mut LiveRoom| Ok(tips.into_iter().find(|id| room.position(id).is_none()));
+        let (tips, own_name) = (tips.to_vec(), self.matrix.name().to_owned());
+        let find = move |room: &mut LiveRoom| {
+            let mut is_ours = |id| room.held(&id).is_ok_and(|it| it.origin() == own_name);
+            let others = Vec::from_iter(tips.into_iter().filter(|id| !is_ours(*id)));
+            Ok(others.into_iter().find(|id| room.position(id).is_none()))
+        };
         let Some(lacking) = self.room.run_admitted(Priority::Live, find).await? else {
             return Ok(false);
         };
@@ -103,15 +101,74 @@ impl RemoteHistory<'_> {
         Ok((prev_events, are_all))
     }
 
-    /// The newest hundred of these events and their ancestors.
+    /// The newest of these events and their ancestors: a hundred, or fewer if that has taken the holder too long.
     pub async fn backfill(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        self.in_time(|size| self.stretch(ids, size)).await
+    }
+
+    /// Asks for a page of the size that the holder can give in time.
+    async fn in_time<F: Future<Output = Result<Vec<Pdu>, ClientError>>>(
+        &self,
+        ask: impl FnOnce(usize) -> F,
+    ) -> Result<Vec<Pdu>, ClientError> {
+        let holder = self.holder.clone();
+        let look = move |room: &mut LiveRoom| Ok(room.lasting_slot::<PageSizes>().of(&holder));
+        let (size, began) = (self.room.run_admitted(Priority::Live, look).await?, now().time);
+        let page = ask(size).await;
+        let is_late = matches!(page, Err(ClientError::TimedOut));
+        if is_late || page.is_ok() && size < PageSizes::FULL {
+            let (holder, took) = (self.holder.clone(), now().since(began));
+            let note = move |room: &mut LiveRoom| {
+                let sizes = room.lasting_slot::<PageSizes>();
+                match is_late {
+                    true => sizes.note_late(&holder, size),
+                    false => sizes.note_answer(&holder, took, &Timers::DEFAULT),
+                }
+                Ok(())
+            };
+            self.room.run_admitted(Priority::Live, note).await?;
+        }
+        page
+    }
+
+    /// The newest `size` of these events and their ancestors.
+    async fn stretch(&self, ids: &[EventId], size: usize) -> Result<Vec<Pdu>, ClientError> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
         let from = ids.iter().map(id).collect::<Result<_, _>>()?;
-        let request =
-            get_backfill::v1::Request::new(self.room_id()?, from, (MAX_EVENTS as u32).into());
-        self.page(wire::prepare(&self.matrix.client, self.holder, request)?).await
+        let request = get_backfill::v1::Request::new(self.room_id()?, from, (size as u32).into());
+        let mut page = self.page(wire::prepare(&self.matrix.client, self.holder, request)?).await?;
+        // Conduit begins below the events that were named, so that nothing leads to its newest.
+        let cited = page.iter().flat_map(|it| it.prev_events().iter().chain(it.auth_events()));
+        let cited = HashSet::<_>::from_iter(cited.chain(ids));
+        if !page.iter().all(|it| cited.contains(&it.id())) {
+            self.add_singly(ids, &mut page).await?;
+        }
+        Ok(page)
+    }
+
+    /// Asks for each of these that `events` lacks. A refusal may be about that event alone.
+    async fn add_singly(&self, ids: &[EventId], events: &mut Vec<Pdu>) -> Result<(), ClientError> {
+        for &id in ids.iter().take(Self::MAX_ASKED) {
+            if !events.iter().any(|event| event.id() == id) {
+                match self.event(id).await {
+                    Err(ClientError::Refused(_) | ClientError::BadResponse(_)) => {}
+                    copies => events.extend(copies?.into_iter().find(|it| it.id() == id)),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// These events and hardly any others, to find out cheaply whether the holder has them.
+    pub(crate) async fn sample(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+        let mut events = match self.stretch(ids, ids.len()).await {
+            Err(ClientError::Refused(_)) => Vec::new(),
+            other => other?,
+        };
+        let _ = self.add_singly(ids, &mut events).await;
+        Ok(events)
     }
 
     /// The first few of these events, with a stretch of their ancestors. Oldest come first.
@@ -119,22 +176,20 @@ impl RemoteHistory<'_> {
         let ids = &ids[..ids.len().min(Self::MAX_ASKED)];
         let mut events = match self.backfill(ids).await {
             Err(ClientError::Refused(it)) if it.status == 403 => Vec::new(),
-            Err(ClientError::Refused(_)) => self.missing_events(ids).await.unwrap_or_default(),
+            Err(ClientError::Refused(_)) => {
+                self.in_time(|size| self.missing_events(ids, size)).await.unwrap_or_default()
+            }
             other => other?,
         };
         // Events that the holder has rejected, or has only as auth events, are in no such stretch.
-        for id in ids {
-            if !events.iter().any(|event| event.id() == *id) {
-                events.extend(self.event(*id).await.unwrap_or_default());
-            }
-        }
+        let _ = self.add_singly(ids, &mut events).await;
         events.sort_by_key(Pdu::depth);
         Ok(events)
     }
 
     /// The newest events between our forward extremities and a child of one of these. Not every
     /// server answers `backfill`, and this is the way that the spec names for a gap.
-    async fn missing_events(&self, ids: &[EventId]) -> Result<Vec<Pdu>, ClientError> {
+    async fn missing_events(&self, ids: &[EventId], size: usize) -> Result<Vec<Pdu>, ClientError> {
         let (holder, ids) = (self.holder.clone(), ids.to_vec());
         let ends = move |room: &mut LiveRoom| {
             let may_know = room.present().is_in_room(&holder)?;
@@ -147,10 +202,8 @@ impl RemoteHistory<'_> {
         let ours = ours.iter().map(id).collect::<Result<_, _>>()?;
         let mut request =
             get_missing_events::v1::Request::new(self.room_id()?, ours, vec![id(child)?]);
-        request.limit = (MAX_EVENTS as u32).into();
-        let request = as_page(wire::prepare(&self.matrix.client, self.holder, request)?);
-        let MissingEvents { events } = request.send().await?.json().await?;
-        Ok(of_room(self.room, &events[events.len().saturating_sub(MAX_EVENTS)..]))
+        request.limit = (size as u32).into();
+        self.events_in("events", wire::prepare(&self.matrix.client, self.holder, request)?).await
     }
 
     /// Asks for one event. A faulty server may return others.
@@ -170,29 +223,25 @@ impl RemoteHistory<'_> {
         at: EventId,
     ) -> Result<(Vec<Pdu>, Vec<Option<String>>), ClientError> {
         let request = get_room_state::v1::Request::new(id(at)?, self.room_id()?);
-        let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
-        let (State { pdus, auth_chain }, room) =
-            (request.send().await?.json().await?, self.room.clone());
-        let parse = move || {
-            let (mut events, mut unreadable) = (Vec::new(), Vec::new());
-            for entry in pdus {
-                match of_room(&room, std::slice::from_ref(&entry)).pop() {
-                    Some(event) => events.push(event),
-                    None => {
-                        unreadable.push(json::from_str(entry.get()).ok().map(|it: Typed| it.r#type))
-                    }
-                }
+        let request = wire::prepare(&self.matrix.client, self.holder, request)?;
+        let (mut events, mut chain, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
+        let take = |field: &str, json: &str| match (field, self.parse(json)) {
+            ("pdus", Some(event)) => events.push(event),
+            ("pdus", None) if unreadable.len() < MAX_UNREADABLE => {
+                unreadable.push(json::from_str(json).ok().map(|it: Typed| it.r#type))
             }
-            events.extend(of_room(&room, &auth_chain));
-            Ok((events, unreadable))
+            ("auth_chain", event) => chain.extend(event),
+            _ => {}
         };
-        errors::blocking(parse).await.map_err(ClientError::Refused)
+        read_state(request, "pdus", take).await?;
+        events.extend(chain);
+        Ok((events, unreadable))
     }
 
     /// The IDs of the state before an event, and those of its auth chain.
     pub async fn state_ids(&self, at: EventId) -> Result<[Vec<EventId>; 2], ClientError> {
         let request = get_room_state_ids::v1::Request::new(id(at)?, self.room_id()?);
-        let state = wire::ask(self.holder(), request, as_listing).await?;
+        let state = wire::ask(self.holder(), request, as_id_list).await?;
         let read = |ids| wire::event_ids(ids).map_err(|it| ClientError::BadResponse(it.message));
         Ok([read(&state.pdu_ids)?, read(&state.auth_chain_ids)?])
     }
@@ -200,20 +249,35 @@ impl RemoteHistory<'_> {
     /// The auth chain of an event.
     pub async fn auth_chain(&self, event: EventId) -> Result<Vec<Pdu>, ClientError> {
         let request = get_event_authorization::v1::Request::new(self.room_id()?, id(event)?);
-        let request = as_listing(wire::prepare(&self.matrix.client, self.holder, request)?);
-        let AuthChain { auth_chain } = request.send().await?.json().await?;
-        self.parse_many(auth_chain).await
+        let request = wire::prepare(&self.matrix.client, self.holder, request)?;
+        let mut chain = Vec::new();
+        let take = |field: &str, json: &str| {
+            chain.extend((field == "auth_chain").then(|| self.parse(json)).flatten())
+        };
+        read_state(request, "auth_chain", take).await?;
+        Ok(chain)
     }
 
     pub(crate) async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
-        let Transaction { mut pdus } = as_page(request).send().await?.json().await?;
-        pdus.truncate(MAX_EVENTS);
-        Ok(of_room(self.room, &pdus))
+        self.events_in("pdus", request).await
     }
 
-    async fn parse_many(&self, pdus: Vec<Raw>) -> Result<Vec<Pdu>, ClientError> {
-        let room = self.room.clone();
-        errors::blocking(move || Ok(of_room(&room, &pdus))).await.map_err(ClientError::Refused)
+    /// The first hundred events in one field of an answer.
+    async fn events_in(&self, name: &str, request: Request) -> Result<Vec<Pdu>, ClientError> {
+        let (mut events, mut places) = (Vec::new(), 0..PageSizes::FULL);
+        let take = |field: &str, json: &str| {
+            if field == name && places.next().is_some() {
+                events.extend(self.parse(json));
+            }
+        };
+        let limits = (PageSizes::FULL * MAX_INPUT_BYTES, Timers::DEFAULT.matrix.slowest_answer);
+        listing::read(request, limits, take).await?;
+        Ok(events)
+    }
+
+    fn parse(&self, json: &str) -> Option<Pdu> {
+        let event = Pdu::parse(json.as_bytes(), self.room.version()).ok();
+        event.filter(|event| event.room_id() == self.room.room_id())
     }
 
     fn holder(&self) -> (&Client, &ServerName) {
@@ -225,18 +289,21 @@ impl RemoteHistory<'_> {
     }
 }
 
-fn as_page(request: Request) -> Request {
-    request.timeout(Timers::DEFAULT.matrix.slowest_answer).max_response_bytes(MAX_PAGE_BYTES)
+/// Reads an answer that may be as large as a state, and must have a certain field.
+async fn read_state(
+    request: Request,
+    field: &str,
+    take: impl FnMut(&str, &str),
+) -> Result<(), ClientError> {
+    let limits = (MAX_STATE_BYTES, Timers::DEFAULT.matrix.matrix_state);
+    let fields = listing::read(request.lane(Lane::Bulk), limits, take).await?;
+    let lack = || ClientError::BadResponse(format!("the answer has no `{field}`"));
+    fields.iter().any(|it| it == field).then_some(()).ok_or_else(lack)
 }
 
-fn as_listing(request: Request) -> Request {
+fn as_id_list(request: Request) -> Request {
     request
         .lane(Lane::Bulk)
         .timeout(Timers::DEFAULT.matrix.matrix_state)
-        .max_response_bytes(MAX_STATE_BYTES)
-}
-
-fn of_room(room: &RoomHandle, pdus: &[Raw]) -> Vec<Pdu> {
-    let events = pdus.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), room.version()).ok());
-    events.filter(|event| event.room_id() == room.room_id()).collect()
+        .max_response_bytes(MAX_ID_LIST_BYTES)
 }

@@ -11,7 +11,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{MatrixError, Signed};
 use serde_json::{Value, json};
 
-use crate::harness::{Node, eventually, room_path};
+use crate::harness::{Node, eventually, free_address, room_path};
 use crate::joining::last_status;
 use crate::strangers::Stranger;
 
@@ -27,6 +27,13 @@ struct Line {
     /// The events that it was sent in transactions.
     received: Vec<Value>,
     refuses_transactions: bool,
+    /// Further fields of its answer to `send_join`.
+    receipt: serde_json::Map<String, Value>,
+    /// Whether a page begins below the event that is named, which then comes by its ID, as with Conduit.
+    omits_seeds: bool,
+    /// If there is one, a request for a larger page is never answered.
+    largest_page: Option<usize>,
+    pages_given: usize,
 }
 
 type Shared = Arc<Mutex<Line>>;
@@ -76,21 +83,38 @@ async fn make_join(
 
 /// It takes any join, and by default claims a state of just the create event.
 async fn send_join(State(line): State<Shared>, body: axum::body::Bytes) -> Json<Value> {
-    let Line { events, tells_the_true_state, .. } = &mut *line.lock().unwrap();
+    let Line { events, tells_the_true_state, receipt, .. } = &mut *line.lock().unwrap();
     let entries = if *tells_the_true_state { events.len() } else { 1 };
     let state = Vec::from_iter(events[..entries].iter().map(value));
     events.push(Pdu::parse(&body, RoomVersion::V12).unwrap());
-    Json(json!({"state": state, "auth_chain": []}))
+    let mut answer = json!({"state": state, "auth_chain": []});
+    answer.as_object_mut().unwrap().extend(receipt.clone());
+    Json(answer)
 }
 
 async fn backfill(State(line): State<Shared>, query: Query<Vec<(String, String)>>) -> Json<Value> {
-    let line = line.lock().unwrap();
+    let limit: usize = query.iter().find(|it| it.0 == "limit").unwrap().1.parse().unwrap();
+    if line.lock().unwrap().largest_page.is_some_and(|it| it < limit) {
+        std::future::pending::<()>().await;
+    }
+    let mut line = line.lock().unwrap();
+    line.pages_given += 1;
     let is_asked = |event: &&Pdu| query.iter().any(|(_, id)| *id == event.id().to_string());
-    let page = line.events.iter().rev().skip_while(|event| !is_asked(event)).take(100);
+    let page = line.events.iter().rev().skip_while(|event| !is_asked(event));
+    let page = page.skip(line.omits_seeds.into()).take(limit);
     let page = page.filter(|event| !line.withheld.contains(&event.id()));
     let copy =
         |it: &Pdu| if line.hidden.contains(&it.id()) { value(&it.redacted()) } else { value(it) };
     Json(json!({"pdus": Vec::from_iter(page.map(copy))}))
+}
+
+async fn event(
+    State(line): State<Shared>,
+    id: axum::extract::Path<EventId>,
+) -> Result<Json<Value>, MatrixError> {
+    let line = line.lock().unwrap();
+    let event = line.events.iter().find(|it| line.omits_seeds && it.id() == *id);
+    event.map(|it| Json(json!({"pdus": [value(it)]}))).ok_or_else(MatrixError::unrecognized)
 }
 
 async fn state(
@@ -108,6 +132,15 @@ async fn state(
 
 impl Homeserver {
     fn new(join_rule: &str) -> Self {
+        let mut this = Self::without_room();
+        let create = this.add("m.room.create", Some(""), json!({"room_version": "12"}));
+        this.add("m.room.member", Some(&this.creator()), json!({"membership": "join"}));
+        this.add("m.room.join_rules", Some(""), json!({"join_rule": join_rule}));
+        this.room_id = create.room_id().into();
+        this
+    }
+
+    fn without_room() -> Self {
         let line = Shared::default();
         let inbox = line.clone();
         let receive = async move |request: Signed| {
@@ -123,16 +156,12 @@ impl Homeserver {
             .route("/_matrix/federation/v1/make_join/{room}/{user}", get(make_join))
             .route("/_matrix/federation/v2/send_join/{room}/{id}", put(send_join))
             .route("/_matrix/federation/v1/backfill/{room}", get(backfill))
+            .route("/_matrix/federation/v1/event/{id}", get(event))
             .route("/_matrix/federation/v1/state/{room}", get(state))
             .with_state(line.clone())
             .route("/_matrix/federation/v1/send/{id}", put(receive))
             .fallback(async || MatrixError::unrecognized());
-        let mut this = Self { stranger: Stranger::serving(routes), line, room_id: String::new() };
-        let create = this.add("m.room.create", Some(""), json!({"room_version": "12"}));
-        this.add("m.room.member", Some(&this.creator()), json!({"membership": "join"}));
-        this.add("m.room.join_rules", Some(""), json!({"join_rule": join_rule}));
-        this.room_id = create.room_id().into();
-        this
+        Self { stranger: Stranger::serving(routes), line, room_id: String::new() }
     }
 
     fn creator(&self) -> String {
@@ -327,7 +356,61 @@ fn plain_joins_can_be_turned_off() {
 
 #[test]
 fn a_gap_is_filled_that_is_longer_than_what_may_wait() {
+    fill_a_long_gap(&Homeserver::new("public"));
+}
+
+#[test]
+fn pages_that_begin_below_the_named_events_fill_a_long_gap_and_are_fetched_once_for_a_join() {
     let home = Homeserver::new("public");
+    home.line.lock().unwrap().omits_seeds = true;
+    fill_a_long_gap(&home);
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    home.add_topics(2000, 1);
+    home.line.lock().unwrap().omits_seeds = true;
+    assert_eq!(last_status(&home.join(&node, "resident"))["stage"], "resident");
+    let pages = home.line.lock().unwrap().pages_given;
+    assert!(pages < 30, "{pages} pages for 20 pages of history");
+}
+
+#[test]
+fn a_page_that_never_comes_is_asked_for_in_smaller_ones() {
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    home.add_topics(20, 1);
+    home.line.lock().unwrap().largest_page = Some(60);
+    assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
+    std::thread::sleep(roomstate_protocol::Timers::DEFAULT.matrix.slowest_answer);
+    eventually(|| node.get(&room_path(&home.room_id, "join")).json["stage"] == "resident");
+}
+
+#[test]
+fn the_history_comes_from_the_one_of_300_servers_that_has_it_also_after_a_restart() {
+    let gone = Vec::from_iter((1..300).map(|_| free_address()));
+    let (home, archive) = (Homeserver::new("public"), Homeserver::without_room());
+    let mut node = Node::new().with("--set", "limits.stranger_waiting_mib=1").started();
+    home.add_topics(300, 8 << 10);
+    let servers = Vec::from_iter(gone.into_iter().chain([archive.stranger.name.clone()]));
+    let old = home.events();
+    home.line.lock().unwrap().withheld.extend(old.iter().map(Pdu::id));
+    home.line.lock().unwrap().receipt.insert("servers_in_room".into(), json!(servers));
+    assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
+    let status = |node: &Node| node.get(&room_path(&home.room_id, "join")).json;
+    eventually(|| status(&node)["advice"].as_str().is_some_and(|it| it.contains("assume.from")));
+    node.kill();
+    archive.line.lock().unwrap().events = old;
+    node.start();
+    eventually(|| status(&node)["stage"] == "resident");
+    assert!(status(&node)["advice"].is_null());
+}
+
+#[test]
+fn an_answer_to_send_join_is_read_however_much_else_it_has() {
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    let chain = vec![json!({"content": "x".repeat(62_000)}); 1100];
+    home.line.lock().unwrap().receipt.insert("auth_chain".into(), chain.into());
+    assert_eq!(last_status(&home.join(&node, "resident"))["stage"], "resident");
+}
+
+fn fill_a_long_gap(home: &Homeserver) {
     let node = Node::new().with("--set", "limits.stranger_waiting_mib=1").started();
     last_status(&home.join(&node, "resident"));
     let newest = home.add_topics(450, 8 << 10).pop().unwrap();

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_event::{EventId, MAX_INPUT_BYTES, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::copied;
 use roomstate_node::tables::OWED_DECLINES;
@@ -23,7 +23,6 @@ use crate::{Change, MEMBER, Matrix, membership_of};
 
 /// Beyond this many, the inviter that is owed most loses its oldest.
 const MAX_DECLINES: usize = 1024;
-const MAX_ANSWER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Decline {
@@ -258,7 +257,7 @@ async fn fetch(
     let request =
         wire::prepare(&matrix.client, resident, get_event::v1::Request::new(wire::id(id)?))?;
     let Transaction { pdus } =
-        request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await?;
+        request.max_response_bytes(MAX_INPUT_BYTES).send().await?.json().await?;
     let event = pdus.first().and_then(|it| Pdu::parse(it.get().as_bytes(), leave.version()).ok());
     Ok(event.filter(|it| it.id() == id))
 }

@@ -1,6 +1,7 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
 pub(crate) mod declines;
+mod receipt;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -14,11 +15,10 @@ use roomstate_node::rooms::{membership_in, remaining_without_us};
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, RoomHandle, Source, errors,
 };
-use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
-use serde::Deserialize;
 
 use self::declines::close_and_owe;
+pub(crate) use self::receipt::Receipt;
 use super::Change;
 use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
@@ -26,8 +26,6 @@ use super::backfill::{Backfill, add_holders};
 use super::invites::standing::inviters_ahead;
 
 const MAX_RESIDENTS: usize = 16;
-/// A state without its members, and its auth chain.
-const MAX_RECEIPT_BYTES: usize = 64 << 20;
 
 /// One of our users' changes, and the server in the room that is to take it.
 pub(crate) struct Handshake<'a> {
@@ -43,17 +41,6 @@ pub(crate) struct Proposal {
     pub event: Pdu,
     /// Whether the resident runs roomstate, and so has certificates.
     pub by_roomstate: bool,
-}
-
-/// What the resident answers to the signed event. Nothing in it has been checked.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-pub(crate) struct Receipt {
-    event: Option<Raw>,
-    pub state: Vec<Raw>,
-    pub servers_in_room: Option<Vec<String>>,
-    /// What the answer to a knock says about the room.
-    knock_room_state: Vec<Raw>,
 }
 
 /// Some residents, and those that they refer to, which are tried in turn.
@@ -333,7 +320,6 @@ impl Handshake<'_> {
         let (room_id, id) = (escape(self.room_id), escape(&event.id().to_string()).to_string());
         let path = format!("/_matrix/federation/{endpoint}/{room_id}/{id}{query}");
         let request = self.matrix.client.put(self.resident, path).json(&Raw::from(event));
-        let request = request.timeout(Timers::DEFAULT.matrix.matrix_send_join);
-        request.max_response_bytes(MAX_RECEIPT_BYTES).send().await?.json().await
+        Receipt::of(request, event).await
     }
 }

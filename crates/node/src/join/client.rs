@@ -126,6 +126,7 @@ fn refusal(error: MatrixError) -> Failure {
         (Some(_), _) if error.has(MISSING) => Failure::LacksParents(error.to_string()),
         (Some(hint), _) => Failure::Busy(error.to_string(), hint),
         (None, _) if error.has(HAS_LEFT) => Failure::HasLeft,
+        (None, _) if error.field("status").is_some_and(|it| it == "assumed") => Failure::BeyondGap,
         (None, Some(referral)) => Failure::Referred(referral),
         // A server that has failed may have done so after saving the join.
         (None, None) if error.status.is_server_error() => {

@@ -31,6 +31,7 @@ pub mod resident;
 mod returning;
 mod saved;
 mod stages;
+mod stalls;
 mod stand_in;
 mod standing;
 mod state_file;
@@ -63,6 +64,7 @@ pub use self::residency::Residency;
 pub use self::returning::LeftBehind;
 pub use self::saved::{SavedJoin, unfinished_rooms};
 pub use self::stages::PlainJoins;
+pub use self::stalls::Stalls;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{ComputedJoin, JoinRequest, JoinStatus, Stage, Withdrawal};
 pub(crate) use self::upkeep::loss_of_membership;
@@ -79,6 +81,8 @@ const MAX_JOINS: usize = 1024;
 
 /// This server's joins, under way or done.
 pub struct Joins {
+    /// The joins whose history does not come.
+    pub stalls: Stalls,
     parts: Parts,
     rooms: Rooms,
     members: Members,
@@ -99,6 +103,7 @@ impl Joins {
     pub fn new(parts: Parts, rooms: Rooms, members: Members, residency: Residency) -> Self {
         let (by_room, history_turn, deleting, failed_auto_joins) = Default::default();
         Self {
+            stalls: Stalls::default(),
             parts,
             rooms,
             members,
@@ -444,7 +449,8 @@ impl Joins {
         self.remove_state_files(&older.room_id).await
     }
 
-    fn take_up(self: &Arc<Self>, plain: Arc<dyn PlainJoins>, saved: SavedJoin) {
+    fn take_up(self: &Arc<Self>, plain: Arc<dyn PlainJoins>, mut saved: SavedJoin) {
+        saved.status.stalled = false;
         let join =
             Join::new(saved.status.room_id.clone(), &saved.status.user, self.parts.records.clone());
         join.conclude_stage_1(Ok(saved));

@@ -15,6 +15,9 @@ use super::{client, refusals, saved};
 use crate::rooms::remaining_without_us;
 use crate::{JobError, LiveRoom, Priority};
 
+/// How many of a user's joins of one room are remembered that were signed and never verified.
+const MAX_UNVERIFIED: usize = 4;
+
 impl Joins {
     /// The refusal of a request that needs such a join.
     pub fn still_fetching() -> JobError {
@@ -57,6 +60,7 @@ impl Joins {
         let mut replaced = join.read(|it| it.replaced.clone()).unwrap_or_default();
         let Some(mut earlier) = replaced.pop() else { return self.forget(room_id).await };
         earlier.replaced = replaced;
+        earlier.holders = join.read(|it| it.holders.clone()).unwrap_or_default();
         let _no_other_join = self.deleting.write().await;
         if !self.latest(room_id).is_ok_and(|it| Arc::ptr_eq(&it, &join)) {
             return Err(JobError::unavailable("another join of that room is under way").into());
@@ -129,6 +133,20 @@ impl Joins {
             .collect())
     }
 
+    /// The join to hand to a Matrix server, on whose template `new` is signed. If that cites an earlier one of
+    /// those, the server has taken that, and gets it again. Otherwise `new` becomes one of them, durably.
+    pub async fn join_to_hand_over(&self, new: Pdu) -> Result<Pdu, JobError> {
+        let (room_id, user) = (&new.room_id().into(), new.sender());
+        let mut joins = saved::signed_joins(&self.parts.records, room_id, user).await?;
+        if let Some(taken) = joins.iter().find(|it| new.auth_events().contains(&it.id())) {
+            return Ok(taken.clone());
+        }
+        joins.push(new.clone());
+        joins.drain(..joins.len().saturating_sub(MAX_UNVERIFIED));
+        saved::set_signed_joins(&self.parts.records, room_id, user, joins).await?;
+        Ok(new)
+    }
+
     /// Has nothing go on with some of them, since a leave is to end them. The next request signs a new one.
     pub async fn give_up_unverified(
         &self,
@@ -154,7 +172,10 @@ impl Joins {
     ) -> Option<bool> {
         let joins = saved::signed_joins(&self.parts.records, room_id, user).await.ok()?;
         let ask_all = |join| {
-            join_all(via.iter().map(move |name| refusals::ask(&self.parts.client, name, join)))
+            join_all(
+                via.iter()
+                    .map(move |name| refusals::ask_any_server(&self.parts.client, name, join)),
+            )
         };
         let answers = join_all(Vec::from_iter(joins.iter().map(ask_all))).await;
         let is_taken =

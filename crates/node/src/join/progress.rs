@@ -102,8 +102,8 @@ impl Join {
     }
 
     /// Yields `first`, and then each change without the evidence, until the stage `until`, an
-    /// error or a withdrawal. `adapt` comes first for each. A fetch that the residents deny may never
-    /// end, so that is an error for the request, though not for the join.
+    /// error or a withdrawal. `adapt` comes first for each. A fetch that the residents deny, or that has
+    /// stalled, may never end, so that is an error for the request, though not for the join.
     pub(super) fn statuses(
         self: Arc<Self>,
         first: JoinStatus,
@@ -113,7 +113,8 @@ impl Join {
         let adapt = move |status| {
             let mut status: JoinStatus = adapt(status);
             let denial = status.denials().next().filter(|_| status.stage < until).cloned();
-            status.error = status.error.or(denial);
+            let stall = status.advice.clone().filter(|_| status.stalled && status.stage < until);
+            status.error = status.error.or(denial).or(stall);
             status
         };
         let goes_on = move |status: &JoinStatus| {

@@ -1,7 +1,7 @@
 //! Stage 1 of a join that a server without certificates takes. The witnesses prove it instead.
 
 use roomstate_certificate::{At, Basis, Claim, Finding, JoinProof, Policy, RoomRef, is_state};
-use roomstate_event::{Pdu, RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::first_entries;
 
@@ -30,17 +30,16 @@ impl<'a> ProvenParents<'a> {
         Some(Self { witnesses, policy, contact, proofs })
     }
 
-    /// Whether these events are, but for members, exactly the state before the join.
-    pub fn is_state(&self, state: &[Pdu]) -> bool {
+    /// Whether these entries are, but for members, exactly the state before the join.
+    pub fn is_state(&self, entries: &[(String, String, EventId)]) -> bool {
         let JoinProof { members, signed } = &self.proofs[0];
         let Claim::Resolution { roots, .. } = &signed.statement.claim else { return false };
-        let entries =
-            state.iter().filter_map(|it| Some((it.event_type(), it.state_key()?, it.id())));
+        let entries = entries.iter().map(|(event_type, key, id)| (&**event_type, &**key, *id));
         is_state(entries, roots.state, Some(*members))
     }
 
     /// Asks for the join's own seal and verdict, once the contact has passed it on to the witnesses.
-    /// `state` is one that [`is_state`](Self::is_state) has accepted.
+    /// `state` has events of one that [`is_state`](Self::is_state) has accepted.
     pub async fn verify(self, join: &Pdu, create: &Pdu, state: &[Pdu]) -> Option<VerifiedJoin> {
         let (room_id, at, policy) = (join.room_id().into(), At::heads([join.id()]), self.policy);
         let asking =

@@ -27,6 +27,23 @@ pub(super) async fn ask(client: &Client, resident: &str, join: &Pdu) -> Result<b
     request.max_response_bytes(MAX_ANSWER_BYTES).send().await?.json().await
 }
 
+/// Like [`ask`], of a server that may speak only Matrix. Its template of a leave then cites the user's membership.
+pub(super) async fn ask_any_server(
+    client: &Client,
+    server: &ServerName,
+    join: &Pdu,
+) -> Result<bool, ClientError> {
+    match ask(client, server, join).await {
+        Err(ClientError::Refused(refusal))
+            if client::failure(ClientError::Refused(refusal.clone())).shows_only_matrix() => {}
+        answer => return answer,
+    }
+    match client::cited_by_leave(client, server, join).await {
+        Err(ClientError::Refused(refusal)) if refusal.status == 403 => Ok(false),
+        cited => Ok(cited?.auth_events.contains(&join.id())),
+    }
+}
+
 /// Like [`ask`]. A resident that lacks the join is offered it, and its refusal counts as no.
 pub(super) async fn ask_or_offer(
     client: &Client,

@@ -40,6 +40,9 @@ pub struct SavedJoin {
     seal: Option<String>,
     /// Servers that hold the room: those that were only named first, and our contacts last.
     pub residents: Vec<ServerName>,
+    /// While it is unverified: all other servers that may have the room's history, the likeliest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holders: Vec<ServerName>,
     /// The contacts that our user has named.
     #[serde(default)]
     pub(super) contacts: Vec<ServerName>,
@@ -68,6 +71,7 @@ impl SavedJoin {
             create: create.to_json(),
             seal: None,
             residents,
+            holders: Vec::new(),
             contacts: Vec::new(),
             notary_appointments: None,
             contested: None,
@@ -152,7 +156,7 @@ impl SavedJoin {
     pub(super) fn take_place_of(&mut self, mut earlier: Self) {
         if self.status.is_unverified() && earlier.status.is_unverified() {
             self.replaced = std::mem::take(&mut earlier.replaced);
-            self.replaced.push(earlier);
+            self.replaced.push(Self { holders: Vec::new(), ..earlier });
             self.replaced.retain(|it| it.status.user != self.status.user);
             self.replaced.drain(..self.replaced.len().saturating_sub(MAX_CONTACTS));
         }

@@ -154,7 +154,11 @@ pub struct JoinStatus {
     /// They may be right, and show nothing. A request that names one of them makes a new join.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_by: Vec<String>,
-    /// If the join rests on the whole history: how to avoid that wait.
+    /// Whether none of an unverified join's history has come for minutes, although every known server was asked.
+    /// That ends a request which waits for the join. The fetch goes on, unless it is a client's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stalled: bool,
+    /// If the join rests on the whole history: how to avoid that wait. If that history does not come: why, and the cure.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advice: Option<String>,
     /// Why other contacts were passed over.
@@ -180,7 +184,7 @@ pub struct JoinStatus {
     pub entries_fetched: u64,
     /// The progress of stage 3.
     pub events_fetched: u64,
-    /// Signing keys that stage 3 cannot pass without, as pairs of server and key ID. Their servers
+    /// Signing keys that stage 3, or an unverified join, cannot pass without, as pairs of server and key ID. Their servers
     /// do not give them, and nobody whom this server trusts does. It goes on asking.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<Vec<String>>)]
@@ -243,6 +247,7 @@ impl JoinStatus {
             copies: 0,
             held_by: Vec::new(),
             refused_by: Vec::new(),
+            stalled: false,
             advice: None,
             passed_over: Vec::new(),
             certificate_bytes: 0,
@@ -274,6 +279,8 @@ impl JoinStatus {
         self.basis = "recomputed".into();
         self.assumes = Self::RECOMPUTED_ASSUMES.into();
         self.missing.clear();
+        self.missing_keys.clear();
+        (self.stalled, self.advice) = (false, None);
     }
 
     /// Fills in what this server has computed at a join, and on whose word if that is assumed.

@@ -33,6 +33,9 @@ pub enum Failure {
     /// The server's template shows that it does not run roomstate.
     #[error("it speaks only Matrix, and has no certificates")]
     OnlyMatrix,
+    /// The server has crossed a gap by an assumption, and has no seal for the join's parents.
+    #[error("it holds the room only beyond a gap in its history, and so can prove no state")]
+    BeyondGap,
     /// The answer is malformed, or does not hold.
     #[error("its answer is refused: {0}")]
     Invalid(String),
@@ -109,7 +112,14 @@ impl Failure {
 
     /// Whether a server that was sent a join says that it has not taken it.
     pub fn turns_down(&self) -> bool {
-        matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::HasLeft | Self::Refused(_))
+        matches!(
+            self,
+            Self::LacksParents(_)
+                | Self::Referred(_)
+                | Self::HasLeft
+                | Self::BeyondGap
+                | Self::Refused(_)
+        )
     }
 }
 

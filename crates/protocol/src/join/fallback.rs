@@ -143,9 +143,11 @@ impl Newcomer {
                 && self.has_heard_from_signers(quorum)
                 && self.further_helpers(attempt).is_empty();
         let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
-        // An operator's witness may be about to get the room.
+        // An operator's witness may be about to get the room, unless it is beyond a gap.
         is_impossible
-            && (self.chosen_by() == ChosenBy::Room || sizes.any(|it| it <= SMALL_ROOM_EVENTS))
+            && (!quorum.is_possible(|_, failure| failure == Some(&Failure::BeyondGap))
+                || self.chosen_by() == ChosenBy::Room
+                || sizes.any(|it| it <= SMALL_ROOM_EVENTS))
             || self.have_notaries_failed(attempt, quorum)
             || self.clock.has_reached(self.began + self.config.timers.join.history_after)
     }

@@ -16,6 +16,7 @@ mod fallback;
 mod kept;
 mod newcomer;
 mod outcome;
+pub mod plain;
 mod quorum;
 mod request;
 pub mod residency;

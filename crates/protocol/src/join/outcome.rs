@@ -66,7 +66,7 @@ impl Newcomer {
         let is_hopeless = self.contacts().all(|(name, _)| has_no_chance(name))
             && !self.senders().any(|it| it.statement.is_some() || it.request.is_in_flight());
         let is_late = self.clock.has_reached(self.began + self.config.timers.join.join_deadline);
-        if !is_hopeless && !is_late && !self.is_refused_by_most() {
+        if !is_hopeless && !is_late && !self.is_no_offer_coming() {
             return None;
         }
         let kept = self.attempts.iter().filter(|it| it.may_be_saved() || it.proposer.is_none());
@@ -145,26 +145,48 @@ impl Newcomer {
             && (self.template_of(name).is_some_and(is_tried) || !self.may_sign_another())
     }
 
-    /// Whether most contacts have refused the user, or all have left the room. A refusal comes faster
-    /// than a template, so the other contacts are given as long as a request may take.
-    fn is_refused_by_most(&mut self) -> bool {
-        let has_refused = |name: &&ServerName| {
-            matches!(self.failure_of(name), Some(Failure::Refused(_) | Failure::OnlyMatrix))
-        };
-        let refusals = self.config.contacts.iter().filter(has_refused).count();
-        let with_say = self.contacts_with_say().count();
+    /// Whether no contact offers a verified join, and the rest are not worth waiting for. A refusal comes faster
+    /// than a template, so they are given as long as a request may take, or less if a plain join will do.
+    fn is_no_offer_coming(&mut self) -> bool {
         let has_hope = self.contacts().any(|(_, remote)| remote.template.is_some())
             || self.attempts.iter().any(Attempt::is_welcomed);
-        if (with_say > 0 && 2 * refusals <= with_say) || has_hope {
+        let will_plain_do = self.will_plain_join_do();
+        if has_hope || !will_plain_do && !self.is_refused_by_most() {
             return false;
         }
         let since = *self.refused_since.get_or_insert(self.clock.now.time);
-        let is_plain = |(_, it): &(_, &Remote)| it.request.failure == Some(Failure::OnlyMatrix);
         let timers = &self.config.timers.join;
-        match self.are_most(self.servers.iter().filter(is_plain).map(|(name, _)| name)) {
-            true => self.clock.has_reached(since + timers.plain_join_after),
-            false => self.clock.has_reached(since + timers.join_request),
+        if !will_plain_do {
+            return self.clock.has_reached(since + timers.join_request);
         }
+        let is_down = |it: &Remote| matches!(it.request.failure, Some(Failure::Unreachable(_)));
+        self.contacts().all(|(_, remote)| is_down(remote))
+            || self.clock.has_reached(since + timers.plain_join_after)
+    }
+
+    /// Whether most contacts have refused the user or have no certificates, or all have left the room.
+    fn is_refused_by_most(&self) -> bool {
+        let has_refused = |name: &&ServerName| {
+            matches!(
+                self.failure_of(name),
+                Some(Failure::Refused(_) | Failure::OnlyMatrix | Failure::BeyondGap)
+            )
+        };
+        let with_say = self.contacts_with_say().count();
+        with_say == 0 || 2 * self.config.contacts.iter().filter(has_refused).count() > with_say
+    }
+
+    /// Whether a contact speaks only Matrix, and is the user's first choice or has most others with it.
+    /// Any contact can pose as such a server.
+    fn will_plain_join_do(&self) -> bool {
+        let is_plain =
+            |name: &ServerName| self.failure_of(name).is_some_and(Failure::shows_only_matrix);
+        let has_no_proof = |name: &&ServerName| {
+            is_plain(name) || self.failure_of(name) == Some(&Failure::BeyondGap)
+        };
+        self.config.contacts.first().is_some_and(is_plain)
+            || self.config.contacts.iter().any(is_plain)
+                && self.are_most(self.servers.keys().filter(has_no_proof))
     }
 
     /// What became of the contacts that `filter` picks, if anything went wrong with them.

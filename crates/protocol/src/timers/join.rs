@@ -17,8 +17,14 @@ timers! {
     leave_arrives: Duration = secs(5),
     /// A join fails if it is not verified after this long, unless a history is being checked.
     join_deadline: Duration = secs(30),
-    /// If most contacts speak only Matrix, the others get this long before the join is made in that way.
+    /// If the first contact or most speak only Matrix, the others get this long before the join is made in that way.
     plain_join_after: Duration = secs(2),
+    /// A join through a Matrix server has stalled once none of its history has come for this long.
+    plain_join_stall: Duration = secs(120),
+    /// The same while its contact does not answer, or a source may yet take it across a gap.
+    plain_join_outage: Duration = secs(600),
+    /// After a client's stalled join is given up, the next through the same contact is refused for this long.
+    stalled_join_memory: Duration = secs(300),
     /// After this long even the furthest contact has had its two round trips, so the join is sent
     /// to other residents too.
     contact_overdue: Duration = millis(550),

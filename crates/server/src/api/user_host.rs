@@ -19,7 +19,7 @@ use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::client_joins::{basis_of, join, note_leave, until_in_force};
+use super::client_joins::{basis_of, join, note_leave, takers_of_failed_join, until_in_force};
 use super::older_power::{self, POWER_LEVELS};
 use super::place::Place;
 use super::rooms::send_event;
@@ -169,7 +169,7 @@ impl roomstate_client::Host for UserHost {
             note_leave(&server, &room_id, &user).await?;
             let via = match is_decline && server.matrix.inviters(&room_id, &user).is_empty() {
                 true => stranded_invites::remaining_servers(&server, &room_id).await?,
-                false => Vec::new(),
+                false => takers_of_failed_join(&server, &room_id, &user).await?,
             };
             let left = super::members::change_to(&server, &room_id, draft, via, None, None).await;
             // An invite that the room will never have is answered by no event.
@@ -184,7 +184,8 @@ impl roomstate_client::Host for UserHost {
 
     fn awaits_history(&self, room_id: RoomId, user: String) -> Outcome<bool> {
         self.with_server(async move |server| {
-            Ok(server.joins.awaiting_history(&room_id, &user).await?.is_some())
+            Ok(server.joins.awaiting_history(&room_id, &user).await?.is_some()
+                || !takers_of_failed_join(&server, &room_id, &user).await?.is_empty())
         })
     }
 

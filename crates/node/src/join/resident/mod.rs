@@ -116,8 +116,7 @@ async fn serve_join(
     if room.summary().has_assumptions {
         // No welcome could be made, so the join must not be taken.
         let cited = [join.prev_events(), join.auth_events()].concat();
-        let check =
-            move |room: &mut LiveRoom| room.require_sealed(&cited).map_err(JobError::unavailable);
+        let check = move |room: &mut LiveRoom| room.require_sealed(&cited).map_err(JobError::from);
         room.run_as(address.sender(origin), Priority::Join, check).await?;
     }
     let join =

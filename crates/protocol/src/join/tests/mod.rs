@@ -640,6 +640,43 @@ fn refusals_do_not_cut_off_a_contact_whose_first_answer_takes_seconds() {
     assert!(plain.ms < 3000 && plain.outcome.unwrap_err().are_most_plain);
 }
 
+#[test]
+fn a_plain_join_waits_for_no_contact_that_is_down_or_beyond_a_gap_and_briefly_for_a_silent_one() {
+    let plain = || failing(Failure::OnlyMatrix, honest(10));
+    let down = || failing(Failure::Unreachable("refused".into()), honest(10));
+    let silent = || failing(Failure::TimedOut, honest(0));
+    let attesting = || {
+        let gap = || Some(Failure::BeyondGap);
+        Script { fails: [None, gap(), gap()], ..honest(20) }
+    };
+    let cases = [
+        (vec![plain(), down(), down()], 100),
+        (vec![plain(), attesting(), attesting()], 100),
+        (vec![attesting(), plain(), silent()], 2100),
+        (vec![plain(), silent(), silent()], 2100),
+    ];
+    for (contacts, most_ms) in cases {
+        let mut world = World { threshold: 1, ..World::default() }.witness("w", attesting());
+        for (number, script) in contacts.into_iter().enumerate() {
+            world = world.contact(&format!("c{number}"), script);
+        }
+        let run = world.run();
+        assert!(run.ms < most_ms && run.outcome.unwrap_err().has_plain_contact(), "{}", run.ms);
+    }
+    let far = World::with_witnesses().contact("plain", plain()).contact("far", honest(1500));
+    assert_eq!(far.run().sender(), "far");
+    let second = World::with_witnesses().contact("far", honest(3000)).contact("plain", plain());
+    assert_eq!(second.run().sender(), "far");
+}
+
+#[test]
+fn witnesses_beyond_a_gap_are_not_waited_for_in_a_room_of_any_size() {
+    let attesting = failing(Failure::BeyondGap, honest(20));
+    let world = World { threshold: 1, ..World::default() }.witness("w", attesting);
+    let run = world.contact("whole", Script { events: 1_000_000, ..honest(10) }).run();
+    assert!(run.ms < 1000 && run.histories == 1, "{}", run.ms);
+}
+
 /// The witnesses vouch only once the history is due, so both checks of the one contact overlap.
 fn with_both_checks(checks: [(u64, Result<(), Failure>); 2]) -> Run {
     (World { threshold: 1, ..World::default() }.witness("w", honest(15_100)))

@@ -121,6 +121,11 @@ impl Attempt {
         Backoff::gentle(&Timers::DEFAULT.matrix.invite_looks)
     }
 
+    /// The pauses after failed tries. Eight of them outlast an outage of some minutes.
+    pub fn retries() -> Backoff {
+        Backoff::new(&Timers::DEFAULT.matrix.invite_looks)
+    }
+
     /// Asks the contacts until they tell, or the attempt is over.
     pub async fn turns_out_taken(&self, server: &Server, pauses: &mut Backoff) -> bool {
         let Self { room_id, user, via, asked_ms, .. } = self;
@@ -168,7 +173,7 @@ impl Attempt {
         Ok(self)
     }
 
-    async fn stored(
+    pub async fn stored(
         server: &Server,
         room_id: &RoomId,
         user: &str,

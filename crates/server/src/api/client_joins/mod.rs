@@ -2,6 +2,7 @@
 
 mod fetch_limit;
 mod interrupted;
+mod stalled;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,10 +25,11 @@ use crate::Server;
 /// Without witnesses, a client's join waits this long for the room's history. After that, the room comes with a later sync.
 const PATIENCE_FOR_HISTORY: Duration = Duration::from_secs(20);
 /// Each try can cost a room's history, and it is a contact's word that brings it about.
-const MAX_UNASKED_TRIES: usize = 8;
+const MAX_UNASKED_TRIES: u32 = 8;
 
-/// Takes up what a restart has interrupted.
+/// Takes up what a restart has interrupted, and looks out for joins that stall.
 pub(crate) async fn resume(server: Arc<Server>) {
+    server.spawn(stalled::keep_giving_up(server.clone()));
     fetch_limit::resume(server.clone()).await;
     for attempt in Attempt::all(&server).await {
         server.spawn(finish_if_taken(server.clone(), attempt));
@@ -46,30 +48,53 @@ pub(super) async fn note_leave(
     Ok(())
 }
 
+/// The servers that may have taken a user's failed join, if this server knows nothing else of that room.
+pub(super) async fn takers_of_failed_join(
+    server: &Server,
+    room_id: &RoomId,
+    user: &str,
+) -> Result<Vec<ServerName>, MatrixError> {
+    let is_unknown = server.joins.latest(room_id).is_err()
+        && server.rooms.get(room_id).is_none()
+        && server.matrix.inviters(room_id, user).is_empty();
+    if !is_unknown || !server.joins.has_unverified(room_id, user).await? {
+        return Ok(Vec::new());
+    }
+    Ok(Attempt::stored(server, room_id, user).await?.map(|it| it.via).unwrap_or_default())
+}
+
 /// Goes on with a join that has not been verified, once a contact says that the room has its user by it.
 /// That user could not do so itself: its invite is used up, and it may know no server of the room.
+/// If the join fails again and again, or the user has left, a leave ends it.
 async fn finish_if_taken(server: Arc<Server>, attempt: Attempt) {
-    let mut pauses = Attempt::pauses();
-    for _ in 0..MAX_UNASKED_TRIES {
-        if !attempt.turns_out_taken(&server, &mut pauses).await {
-            break;
-        }
-        let (Attempt { room_id, via, .. }, draft) = (&attempt, attempt.draft());
-        if attempt.has_left {
-            let user = &draft.sender;
-            if change_through(&server.matrix, via, room_id, user, Change::Leave, "{}", None)
-                .await
-                .is_ok()
-            {
+    let (Attempt { room_id, via, .. }, draft) = (&attempt, attempt.draft());
+    let (mut pauses, mut retries) = (Attempt::pauses(), Attempt::retries());
+    while attempt.turns_out_taken(&server, &mut pauses).await {
+        if attempt.has_left || retries.failures() >= MAX_UNASKED_TRIES {
+            if end_by_leave(&server, room_id, &draft.sender, via).await.is_ok() {
                 break;
             }
         } else if let Some(clients) = server.client_api.get()
             && let Ok(_place) = clients.reserve_room(&draft.sender, room_id).await
+            && let Ok(_) = join_as_newcomer(&server, room_id, &draft, (via, &mut Vec::new())).await
         {
-            let _ = join_as_newcomer(&server, room_id, &draft, (via, &mut Vec::new())).await;
+            break;
         }
+        let pause = retries.fail(&mut rand::rng());
+        tokio::time::sleep(pause).await;
     }
     attempt.end(&server).await;
+}
+
+async fn end_by_leave(
+    server: &Server,
+    room_id: &RoomId,
+    user: &str,
+    via: &[ServerName],
+) -> Result<(), MatrixError> {
+    let joins = server.joins.unverified_of(room_id, user).await?;
+    change_through(&server.matrix, via, room_id, user, Change::Leave, "{}", None).await?;
+    Ok(server.joins.give_up_unverified(room_id, user, &joins).await?)
 }
 
 /// A member's state has its own events only once its feed has brought them back.
@@ -212,6 +237,7 @@ async fn join_as_newcomer(
     (via, met): (&[ServerName], &mut Vec<ServerName>),
 ) -> Result<bool, MatrixError> {
     server.rooms.require_not_deleted(room_id)?;
+    stalled::refuse_repetition(server, room_id, via)?;
     // A room that the operator has brought in has no limit.
     let has_join = server.joins.get(room_id).is_ok_and(|it| it.status().is_some());
     let mut is_new = !has_join && server.rooms.get(room_id).is_none();

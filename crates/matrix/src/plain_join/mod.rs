@@ -4,7 +4,7 @@
 //! join, which then goes on as any verified one. Otherwise it stays `unverified` until we have
 //! fetched all that comes before it and computed the state ourselves, and we are then a resident.
 
-use std::collections::HashSet;
+mod history;
 
 use axum::http::StatusCode;
 use futures::future::BoxFuture;
@@ -17,16 +17,16 @@ use roomstate_node::join::{ComputedJoin, Join, PlainJoins, ProvenParents, SavedJ
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
 use roomstate_protocol::join::MAX_RESIDENTS;
-use roomstate_protocol::{Backoff, Timers};
-use tokio::time::{sleep, timeout};
+use roomstate_protocol::join::plain::Clues;
 
+use self::history::Fetch;
 use super::Matrix;
 use super::answers::{all_failed, bad_gateway};
-use super::backfill::{Backfill, add_holders, mend_state_before};
+use super::backfill::add_holders;
 use super::handshake::{Handshake, Proposal, Receipt};
 
-/// How many missing events the status names.
-const MOST_NAMED: usize = 16;
+const UNPROVEN: &str = "the witnesses: too few have proven the join. They may be down, lack the room, \
+    or hold it only beyond a gap in its history";
 
 impl PlainJoins for Matrix {
     fn begin<'a>(
@@ -71,60 +71,115 @@ async fn begin(
     for resident in contacts.iter().filter(|it| !matrix.convictions.is_convicted(it)) {
         proposals.push(propose(resident));
     }
-    let mut failures = Vec::new();
+    let (mut failures, mut maybe_saved) = (Vec::new(), Vec::new());
     while let Some((proposal, handshake)) = proposals.next().await {
-        let outcome = match proposal {
+        let failure = match proposal {
             Ok(Proposal { by_roomstate: true, .. }) => continue,
-            Ok(Proposal { event, .. }) => join_through(&handshake, event).await,
-            Err(error) => Err(error),
+            Ok(Proposal { event: new, .. }) => {
+                let join = matrix.joins.join_to_hand_over(new.clone()).await?;
+                let failure = match join_through(&handshake, join.clone(), contacts).await {
+                    Ok(saved) => return Ok(saved),
+                    Err(failure) => failure,
+                };
+                let is_refused =
+                    matches!(&failure, ClientError::Refused(it) if it.status.is_client_error());
+                match is_refused && join.id() == new.id() {
+                    true => matrix.joins.give_up_unverified(room_id, user, &[new.id()]).await?,
+                    false => maybe_saved.push(join.id()),
+                }
+                failure
+            }
+            Err(failure) => failure,
         };
-        match outcome {
-            Ok(saved) => return Ok(saved),
-            Err(error) => failures.push((handshake.resident, error)),
-        }
+        failures.push((handshake.resident, failure));
     }
-    let mut error = all_failed("the join", &failures);
+    Err(match maybe_saved.is_empty() {
+        true => not_taken(&failures, contacts.len()),
+        false => unfinished(&failures, user, maybe_saved),
+    })
+}
+
+/// The error of a join that some server may have taken.
+fn unfinished(
+    failures: &[(&ServerName, ClientError)],
+    user: &str,
+    mut joins: Vec<EventId>,
+) -> MatrixError {
+    let each = Vec::from_iter(failures.iter().map(|(name, error)| format!("{name}: {error}")));
+    let message = format!(
+        "the join could not be completed ({}). {user} may be in the room all the same. \
+         Asking again carries on with the same join event, and a leave ends it",
+        each.join("; ")
+    );
+    joins.dedup();
+    let joins = Vec::from_iter(joins.iter().map(EventId::to_string));
+    bad_gateway("M_UNABLE_TO_AUTHORISE_JOIN", &message, failures).with("maybe_saved", joins)
+}
+
+fn not_taken(failures: &[(&ServerName, ClientError)], contacts: usize) -> MatrixError {
+    let mut error = all_failed("the join", failures);
     // Any contact can pose as a Matrix server, and our user takes a refusal as final.
     let agrees =
         |it: &ClientError| matches!(it, ClientError::Refused(it) if it.status == error.status);
     let agreeing = failures.iter().filter(|(_, failure)| agrees(failure)).count();
-    let is_final =
-        2 * agreeing > contacts.len() && matches!(error.status.as_u16(), 400 | 403 | 404);
+    let is_final = 2 * agreeing > contacts && matches!(error.status.as_u16(), 400 | 403 | 404);
     if !is_final && error.status != StatusCode::TOO_MANY_REQUESTS {
-        error = bad_gateway("M_UNABLE_TO_AUTHORISE_JOIN", &error.message, &failures);
+        error = bad_gateway("M_UNABLE_TO_AUTHORISE_JOIN", &error.message, failures);
     }
-    Err(error)
+    error
 }
 
-async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<SavedJoin, ClientError> {
+async fn join_through(
+    handshake: &Handshake<'_>,
+    join: Pdu,
+    named: &[ServerName],
+) -> Result<SavedJoin, ClientError> {
     let Handshake { matrix, resident, .. } = *handshake;
     let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
     let proven = match &policy {
         Some(policy) => ProvenParents::ask((&matrix.witness_client, policy), resident, &join).await,
         None => None,
     };
-    let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
-    let state = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
-    let state = Vec::from_iter(state);
-    if proven.as_ref().is_some_and(|proven| !proven.is_state(&state)) {
+    let (join, Receipt { entries, settings, present, senders, .. }) = handshake.send(join).await?;
+    if proven.as_ref().is_some_and(|proven| !proven.is_state(&entries)) {
         return Err(ClientError::BadResponse("its state is not the one that is proven".into()));
     }
-    let creates = state.iter().filter(|event| event.is_create() && begins(event, &join));
-    let creates = creates.take(1).cloned().collect();
-    let create = matrix.sync.keep_signed(creates, resident).await.pop().ok_or_else(|| {
-        ClientError::BadResponse("no create event whose signature can be checked".into())
-    })?;
+    let create = signed_create(handshake, &join, &settings).await?;
     if let Some(proven) = proven
-        && let Some(verified) = proven.verify(&join, &create, &state).await
+        && let Some(verified) = proven.verify(&join, &create, &settings).await
     {
         return Ok(SavedJoin::verified(verified));
     }
-    let is_other = |name: &String| {
+    let [present, senders] = [present, senders].map(Vec::from_iter);
+    let mut holders =
+        Clues { named, settings: &settings, present: &present, senders: &senders }.holders();
+    holders.retain(|name| {
         HostPort::parse(name).is_some() && name != matrix.name() && name != resident
-    };
-    let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
-    let residents = others.chain([resident.into()]).map(ServerName::from).collect();
-    Ok(SavedJoin::unverified(&join, &create, resident, residents))
+    });
+    let others = holders.iter().filter(|it| present.binary_search(it).is_ok()).take(MAX_RESIDENTS);
+    let mut residents = Vec::from_iter([resident].into_iter().chain(others).cloned());
+    residents.reverse();
+    let mut saved = SavedJoin::unverified(&join, &create, resident, residents);
+    saved.holders = holders;
+    saved.status.passed_over.extend(policy.map(|_| UNPROVEN.into()));
+    Ok(saved)
+}
+
+/// The room's create event, if it is among some events and its signature holds.
+async fn signed_create(
+    Handshake { matrix, resident, .. }: &Handshake<'_>,
+    join: &Pdu,
+    events: &[Pdu],
+) -> Result<Pdu, ClientError> {
+    let create = events.iter().find(|event| event.is_create() && begins(event, join));
+    let create = create.ok_or_else(|| ClientError::BadResponse("it has no create event".into()))?;
+    matrix.sync.keep_signed(vec![create.clone()], resident).await.pop().ok_or_else(|| {
+        ClientError::BadResponse(format!(
+            "the signature of {} on the room's create event cannot be checked. If that server is gone, \
+             the operator can name one that has kept its key in `federation.notaries`",
+            create.origin()
+        ))
+    })
 }
 
 /// Whether this is the create event that the join builds on.
@@ -141,66 +196,8 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &SavedJoin) -> Result<(), M
     matrix.intake.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
     add_holders(&room, &saved.status.sender, saved.residents.clone()).await?;
     matrix.sync.room(&room).ask_for_ancestors(&saved.status.sender);
-
-    let pauses = &Timers::DEFAULT.matrix.plain_join_rounds;
-    let (mut backoff, mut states_read) = (Backoff::new(pauses), HashSet::new());
-    loop {
-        for holder in saved.residents.iter().rev() {
-            let mut backfill = Backfill::new(matrix, &room, holder);
-            let fetching = async {
-                backfill.run(|| report(join, &room)).await?;
-                if backfill.was_given_redacted && !states_read.contains(holder) {
-                    backfill.take_from_state(event.id()).await?;
-                    states_read.insert(holder);
-                    backfill.run(|| report(join, &room)).await?;
-                }
-                Ok::<_, ClientError>(())
-            };
-            if let Err(error) = fetching.await {
-                tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot fetch history");
-            }
-            if is_complete(join, &room, event.id(), holder, matrix).await? {
-                return conclude(matrix, join, &room, &event, &saved.status.sender).await;
-            }
-        }
-        sleep(*pauses.start()).await;
-        // Whatever else brings events, such as the operator, ends the pause.
-        let mut changes = room.watch();
-        changes.mark_unchanged();
-        let pause = backoff.fail(&mut rand::rng());
-        let _ = timeout(pause, changes.changed()).await;
-    }
-}
-
-fn report(join: &Join, room: &RoomHandle) {
-    let summary = room.summary();
-    join.update(|saved| saved.status.events_fetched = (summary.resolved + summary.waiting) as u64);
-}
-
-/// Whether the join has resolved, and its state has the content that `holder` can give. Otherwise
-/// the status says what it waits for.
-async fn is_complete(
-    join: &Join,
-    room: &RoomHandle,
-    id: EventId,
-    holder: &ServerName,
-    matrix: &Matrix,
-) -> Result<bool, MatrixError> {
-    let look = move |room: &mut LiveRoom| {
-        Ok(room.position(&id).is_none().then(|| room.missing(MOST_NAMED)))
-    };
-    if let Some(mut missing) = room.run_admitted(Priority::Live, look).await? {
-        missing.sort_unstable();
-        if join.status().is_some_and(|status| status.missing != missing) {
-            join.update(|saved| saved.status.missing = missing);
-        }
-        return Ok(false);
-    }
-    let mended = mend_state_before(matrix, room, holder, id).await;
-    if let Err(error) = &mended {
-        tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot fetch the state's content");
-    }
-    Ok(mended.is_ok())
+    Fetch::new(matrix, (join, saved), &room).run().await?;
+    conclude(matrix, join, &room, &event, &saved.status.sender).await
 }
 
 /// Completes a join that has resolved.
@@ -219,7 +216,8 @@ async fn conclude(
     super::followers::add_all_servers(matrix, room).await?;
     let events = room.summary().resolved as u64;
     tracing::info!(room = room.room_id().as_str(), events, "computed the state at the join");
-    let record = |SavedJoin { status, .. }: &mut SavedJoin| {
+    let record = |SavedJoin { status, holders, .. }: &mut SavedJoin| {
+        *holders = Vec::new();
         status.note_computed(&computed);
         status.events_fetched = events;
         if computed.finding.accepted {

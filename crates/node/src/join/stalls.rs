@@ -1,0 +1,71 @@
+//! Unverified joins whose history does not come.
+//!
+//! The operator's join goes on, since the operator can cure that while its user is in the room. A client can do
+//! nothing but wait, so its join is given up.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use roomstate_event::{RoomId, ServerName};
+use roomstate_protocol::Timers;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::{Join, JoinStatus};
+
+/// How many rooms whose joins were given up are remembered.
+const MAX_GIVEN_UP: usize = 1024;
+
+/// Tells of stalled joins, and remembers those that were given up. Each cure takes a restart, which forgets them.
+#[derive(Default)]
+pub struct Stalls {
+    news: Notify,
+    given_up: Mutex<BTreeMap<RoomId, GivenUp>>,
+}
+
+struct GivenUp {
+    contact: ServerName,
+    advice: String,
+    until: Instant,
+}
+
+impl Stalls {
+    /// Has a join's status say what holds it up, if anything does, and whether it has stalled.
+    pub fn note(&self, join: &Join, advice: Option<String>, stalled: bool) {
+        let old = join.read(|it| (it.status.advice.clone(), it.status.stalled));
+        if stalled && old.as_ref().is_some_and(|it| !it.1) {
+            tracing::warn!(room = %join.room_id, advice, "the join has stalled");
+        }
+        let new = (advice, stalled);
+        if old.as_ref() != Some(&new) {
+            join.update(|it| (it.status.advice, it.status.stalled) = new);
+        }
+        if stalled {
+            self.news.notify_one();
+        }
+    }
+
+    /// Waits until some join is found to have stalled, which each further round finds again.
+    pub async fn until_next(&self) {
+        self.news.notified().await;
+    }
+
+    /// Remembers that a stalled join is given up.
+    pub fn note_given_up(&self, status: &JoinStatus) {
+        let (mut given_up, now) = (self.given_up.lock(), Instant::now());
+        given_up.retain(|_, it| it.until > now);
+        if given_up.len() < MAX_GIVEN_UP {
+            let (contact, advice) =
+                (status.sender.clone(), status.advice.clone().unwrap_or_default());
+            let until = now + Timers::DEFAULT.join.stalled_join_memory;
+            given_up.insert(status.room_id.clone(), GivenUp { contact, advice, until });
+        }
+    }
+
+    /// The cause and the cure, if a join through one of these servers has lately been given up.
+    pub fn given_up(&self, room_id: &RoomId, via: &[ServerName]) -> Option<String> {
+        let given_up = self.given_up.lock();
+        let recent = given_up.get(room_id).filter(|it| it.until > Instant::now());
+        recent.filter(|it| via.contains(&it.contact)).map(|it| it.advice.clone())
+    }
+}
