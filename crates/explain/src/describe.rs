@@ -186,12 +186,11 @@ impl<'a, R: RoomView> ExplanationWriter<'a, R> {
         winner: Option<Event>,
     ) -> Result<Rollback, ExplainError> {
         let undone = rollback.undone(replay, winner);
+        let by = rollback.overruled_by.map(|it| first_to_forbid(self.room, it, undone.lost));
         Ok(Rollback {
             kind: rollback.kind(),
             lost: self.name(undone.lost),
-            by: rollback
-                .overruled_by
-                .map(|it| self.name(first_to_forbid(self.room.events(), it, undone.lost))),
+            by: by.map(|it| self.name(it)),
             why: sentences::why_undone(self.room, undone)?,
         })
     }

@@ -1,6 +1,7 @@
 //! The entries that one key has had, one in the place of another.
 
 use roomstate_resolve::{Event, History, StateId, World};
+use roomstate_room::RoomView;
 use roomstate_rules::{Key, check};
 
 use crate::excerpt::predecessor;
@@ -25,7 +26,9 @@ pub fn loose_end(history: &History, entry: Event) -> Option<Event> {
 }
 
 /// The change that has forbidden `lost`. Of power levels, `cause` may only have kept that change.
-pub fn first_to_forbid(history: &History, cause: Event, lost: Event) -> Event {
+/// A change that the branch of `lost` had too is never the one.
+pub fn first_to_forbid(room: &mut impl RoomView, cause: Event, lost: Event) -> Event {
+    let history = room.events();
     let (fields, cited) = (history.auth_fields_at(lost), history.auth_of(lost));
     let forbids = |&levels: &Event| {
         let mut state = |key| {
@@ -35,5 +38,12 @@ pub fn first_to_forbid(history: &History, cause: Event, lost: Event) -> Event {
         history.key_at(levels) == Some(Key::POWER_LEVELS)
             && check(history.version(), &fields, &mut state).is_err()
     };
-    lineage(history, cause).take_while(forbids).last().unwrap_or(cause)
+    let earlier = Vec::from_iter(lineage(history, cause).take_while(forbids).skip(1));
+    if earlier.is_empty() {
+        return cause;
+    }
+    let cited = cited.iter().copied().find(|&it| history.key_at(it) == Some(Key::POWER_LEVELS));
+    let own = room.entry(history.before(lost), "m.room.power_levels", "").or(cited);
+    let is_news = |&levels: &Event| own.is_none_or(|own| !descends(room.events(), own, levels));
+    earlier.into_iter().take_while(is_news).last().unwrap_or(cause)
 }

@@ -274,17 +274,20 @@ impl ResetSearch {
     pub fn finish(mut self, room: &mut impl RoomView) -> Result<Vec<Reset>, RoomError> {
         let mut by_key = HashMap::<_, Vec<_>>::new();
         for (&(lost, _), &(place, index)) in &self.reported {
-            if self.found[index].in_effect {
-                by_key.entry(room.events().key_at(lost)).or_default().push((lost, place, index));
-            }
+            by_key.entry(room.events().key_at(lost)).or_default().push((lost, place, index));
         }
         for losses in by_key.into_values().filter(|it| it.len() > 1) {
-            let earlier = losses.iter().flat_map(|it| lineage(room.events(), it.0).skip(1));
-            let (replaced, mut ranked) = (HashSet::<_>::from_iter(earlier), Vec::new());
+            let (replaced, settled) = self.replaced_by(room.events(), &losses);
+            let mut ranked = Vec::new();
             for (lost, place, index) in losses {
-                let severity = severity(&room.events().auth_fields_at(lost));
-                let age = Rank::of(room, Some(lost))?;
-                ranked.push((!replaced.contains(&lost), severity, age, place, index));
+                let reset = &mut self.found[index];
+                if settled.contains(&lost) {
+                    (reset.in_effect, reset.repairs, reset.no_repair) = Default::default();
+                } else if reset.in_effect {
+                    let severity = severity(&room.events().auth_fields_at(lost));
+                    let age = Rank::of(room, Some(lost))?;
+                    ranked.push((!replaced.contains(&lost), severity, age, place, index));
+                }
             }
             ranked.sort_unstable();
             ranked.pop();
@@ -294,6 +297,31 @@ impl ResetSearch {
             }
         }
         Ok(self.found)
+    }
+
+    /// The entries that had given way to one of these lost ones, and those of them whose loss has ended with that one's.
+    /// What was overruled does not stand in for what was only reset, or a former moderator could hide a lost ban.
+    fn replaced_by(
+        &self,
+        history: &History,
+        losses: &[(Event, Rank, usize)],
+    ) -> (HashSet<Event>, HashSet<Event>) {
+        let is_overruled = |index: usize| self.found[index].kind == ResetKind::Overruled;
+        let overruled = losses.iter().filter(|it| is_overruled(it.2)).map(|it| it.0);
+        let in_effect = losses.iter().filter(|it| self.found[it.2].in_effect).map(|it| it.0);
+        let (overruled, in_effect): (HashSet<_>, HashSet<_>) =
+            (overruled.collect(), in_effect.collect());
+        let (mut replaced, mut settled) = (HashSet::new(), HashSet::new());
+        for &(lost, ..) in losses {
+            let yields = |it: &Event| !overruled.contains(&lost) || overruled.contains(it);
+            let earlier = lineage(history, lost).skip(1).filter(yields);
+            if in_effect.contains(&lost) {
+                replaced.extend(earlier)
+            } else {
+                settled.extend(earlier)
+            }
+        }
+        (replaced, settled)
     }
 
     /// The state before a rejected event is nobody's, until an accepted event builds on it.
@@ -349,7 +377,7 @@ impl ResetSearch {
         }
         let (kind, because_of) = match cause {
             Cause::AnotherBranch(cause) => {
-                (ResetKind::Overruled, Some(first_to_forbid(room.events(), cause, lost)))
+                (ResetKind::Overruled, Some(first_to_forbid(room, cause, lost)))
             }
             Cause::OwnBranch(cause, _) => (ResetKind::Reset, cause.or(winner)),
             Cause::Order | Cause::TooManyHeads => (ResetKind::Reset, winner),

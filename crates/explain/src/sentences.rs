@@ -39,7 +39,7 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
     let lost = Change::of(room, undone.lost)?;
     let reason = match undone.cause {
         Cause::AnotherBranch(cause) => {
-            let cause = first_to_forbid(room.events(), cause, undone.lost);
+            let cause = first_to_forbid(room, cause, undone.lost);
             let clause = Change::of(room, cause)?.clause(lost.event.sender());
             format!("because {clause} on another branch")
         }

@@ -53,9 +53,11 @@ fn each_entry_has_one_repair_which_is_accepted_and_ends_its_reset() {
                 let verdict = room.verdict_at(room.position(&id).unwrap());
                 assert_eq!(verdict, Ok(()), "seed {seed}: {reset:?}");
             }
-            let left =
-                all_resets(&mut room).into_iter().find(|it| it.lost == *lost && it.in_effect);
-            assert_eq!(left, None, "seed {seed}");
+            for left in all_resets(&mut room) {
+                assert!(left.lost != *lost || !left.in_effect, "seed {seed}: {left:?}");
+                let is_same_entry = (&left.event_type, &left.state_key) == (event_type, state_key);
+                assert!(!is_same_entry || left.repairs.is_empty(), "seed {seed}: {left:?}");
+            }
             sent += 1;
         }
     }

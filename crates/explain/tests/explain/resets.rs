@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use roomstate_certificate::At;
 use roomstate_event::{EventId, RoomVersion, Template};
 use roomstate_explain::{
-    Contest, Explanation, Loss, Outcome, Question, Repair, Reset, RollbackKind, TieBreak, explain,
-    resets,
+    Contest, Explanation, Loss, Outcome, Question, Repair, Reset, ResetKind, RollbackKind,
+    TieBreak, explain, resets,
 };
 use roomstate_room::{MemoryLog, Room, RoomView};
 use roomstate_testkit::fixture::Fixture;
@@ -418,6 +418,44 @@ fn a_former_moderator_s_backdated_ban_and_unban_do_not_hide_an_undone_ban() {
     }
     script.add(script.message(&[script.head, demotion]));
     assert!(reset_of(&mut script, lost).is_some_and(|it| it.in_effect));
+}
+
+#[test]
+fn a_demotion_from_before_the_fork_is_not_the_cause() {
+    let mut script = room(RoomVersion::V10);
+    let fork = set_level(&mut script, 0);
+    set_level(&mut script, 50);
+    let ban = set_carol(&mut script, BOB, "ban");
+    script.head = fork;
+    let users = json!({"users": {ALICE: 100, "@zed:b.test": 10}});
+    let other = set(&mut script, ALICE, POWER_LEVELS, "", users);
+    let explanation = merge(&mut script, &[ban, other]);
+    assert_eq!(contest(&explanation, MEMBER, CAROL).rollback.as_ref().unwrap().by, Some(other));
+    let reset = reset_of(&mut script, ban).unwrap();
+    assert_eq!(reset.because_of, Some(other));
+    assert!(!reset.why.contains("demoted"), "{}", reset.why);
+}
+
+#[test]
+fn power_levels_that_are_blamed_never_led_to_the_state_before_what_lost() {
+    let mut causes = 0;
+    for seed in 0..300 {
+        let mut room = Fixture::of(hostile::room_of(seed).pdus, Default::default()).room;
+        for reset in all_resets(&mut room).into_iter().filter(|it| it.kind == ResetKind::Overruled)
+        {
+            let [lost, cause] =
+                [reset.lost, reset.because_of.unwrap()].map(|id| room.with_state(&id).unwrap());
+            let (before, pdu) = (room.events().before(lost), room.pdu(cause).unwrap());
+            if pdu.event_type() != POWER_LEVELS {
+                continue;
+            }
+            let own = RoomView::entry(&mut room, before, POWER_LEVELS, "");
+            let mut replaced = std::iter::successors(own, |it| room.events().replaced_by(*it));
+            assert!(replaced.all(|it| it != cause), "seed {seed}: {reset:?}");
+            causes += 1;
+        }
+    }
+    assert!(causes > 100, "only {causes} causes");
 }
 
 #[test]
