@@ -190,6 +190,20 @@ fn sound_database() -> (Desk, Story) {
 }
 
 #[test]
+fn a_state_group_s_row_without_an_event_removes_its_key() {
+    let (desk, _) = sound_database();
+    let remove = |event_type: &str| {
+        let row = format!("SELECT MAX(id), '{event_type}', '', NULL FROM state_groups");
+        change(&desk, &format!("INSERT INTO state_groups_state {row}"));
+    };
+    remove("m.room.avatar");
+    assert_eq!(desk.run("audit db").code, 0);
+    remove("m.room.create");
+    let wrong = &findings(&desk, "wrong_state")[0]["entries"][0];
+    assert_eq!((&wrong["type"], &wrong["stored"]), (&json!("m.room.create"), &Value::Null));
+}
+
+#[test]
 fn a_row_that_cannot_be_read_makes_a_database_incomplete() {
     for damage in ["UPDATE event_json SET json = substr(json, 1, 100)", "DELETE FROM event_json"] {
         for is_newest in [false, true] {

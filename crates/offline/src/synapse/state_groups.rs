@@ -17,7 +17,9 @@ const DELTAS_PER_QUERY: usize = 2000;
 const WHOLE_STATES_PER_QUERY: usize = 16;
 
 /// The rows of some groups, by the groups' numbers in the database.
-type Rows = HashMap<i64, Vec<EntryNumber>>;
+type Rows = HashMap<i64, Vec<Row>>;
+/// The number of a key, and its entry. A row without an event ID removes the key.
+type Row = (usize, Option<EntryNumber>);
 
 struct Converter<'a> {
     groups: &'a mut StateGroups,
@@ -75,21 +77,28 @@ impl Converter<'_> {
         let mut rows = Rows::new();
         connection.for_each_row(&query, &[], |row| {
             let (event_type, state_key) = (row.text(2), row.text(3));
-            let entry = self.groups.number(event_id(row.text(1)), Some((event_type, state_key)));
-            self.key_of.entry(entry).or_insert_with(|| {
+            let mut number_key = || {
                 let next = self.keys.len();
                 *self.keys.entry((event_type.into(), state_key.into())).or_insert(next)
-            });
-            rows.entry(row.integer(0)).or_default().push(entry);
+            };
+            let id = Some(row.text(1)).filter(|it| !it.is_empty());
+            let entry =
+                id.map(|id| self.groups.number(event_id(id), Some((event_type, state_key))));
+            let key = match entry {
+                Some(entry) => *self.key_of.entry(entry).or_insert_with(number_key),
+                None => number_key(),
+            };
+            rows.entry(row.integer(0)).or_default().push((key, entry));
             Ok(())
         })?;
         Ok(rows)
     }
 
     /// Converts a whole state, and all the groups that descend from it.
-    fn convert(&mut self, number: i64, entries: Vec<EntryNumber>) {
+    fn convert(&mut self, number: i64, rows: Vec<Row>) {
         let mut state = vec![None; self.keys.len()];
-        entries.iter().for_each(|entry| state[self.key_of[entry]] = Some(*entry));
+        rows.iter().for_each(|&(key, entry)| state[key] = entry);
+        let entries = Vec::from_iter(rows.into_iter().filter_map(|(_, entry)| entry));
         let (whole, mut steps) = (self.groups.add_list(entries), Vec::new());
         self.note(number, whole, &mut steps);
         while let Some(step) = steps.pop() {
@@ -100,12 +109,12 @@ impl Converter<'_> {
                     continue;
                 }
             };
-            let (added, mut removed) =
-                (self.deltas.remove(&number).unwrap_or_default(), Vec::new());
-            for entry in &added {
-                let key = self.key_of[entry];
-                removed.extend(state[key]);
-                steps.push(Step::Undo(key, state[key].replace(*entry)));
+            let (mut added, mut removed) = (Vec::new(), Vec::new());
+            for (key, entry) in self.deltas.remove(&number).unwrap_or_default() {
+                let before = std::mem::replace(&mut state[key], entry);
+                added.extend(entry);
+                removed.extend(before);
+                steps.push(Step::Undo(key, before));
             }
             let group = self.groups.add_changes(base, added, removed);
             self.note(number, group, &mut steps);
