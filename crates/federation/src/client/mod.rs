@@ -10,6 +10,7 @@ mod request;
 mod well_known;
 
 use std::net::IpAddr;
+use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -122,9 +123,17 @@ pub struct Client(Arc<Inner>);
 
 struct Inner {
     key: SigningKey,
-    pool: Arc<Pool>,
+    /// Behind `dyn`, the compiler need not prove the types of HTTP, QUIC and DNS to be `Send` again for each future
+    /// that holds a client. See journal/build-cost.md.
+    pool: Box<dyn Deref<Target = Arc<Pool>> + Send + Sync>,
     carrier: Option<Carrier>,
     stapled: RwLock<Option<HeaderValue>>,
+}
+
+impl Inner {
+    fn new(key: SigningKey, pool: Arc<Pool>, carrier: Option<Carrier>) -> Self {
+        Self { key, pool: Box::new(Box::new(pool)), carrier, stapled: RwLock::default() }
+    }
 }
 
 impl Client {
@@ -132,13 +141,13 @@ impl Client {
     pub fn new(key: SigningKey, settings: &ClientSettings) -> Result<Self, ClientError> {
         let pool = Pool::start(Connector::new(settings)?);
         let carrier = settings.carrier.clone();
-        Ok(Self(Arc::new(Inner { key, pool, carrier, stapled: RwLock::default() })))
+        Ok(Self(Arc::new(Inner::new(key, pool, carrier))))
     }
 
     /// A client that signs with another key, and shares this one's connections.
     pub fn with_key(&self, key: SigningKey) -> Self {
         let (pool, carrier) = (self.0.pool.clone(), self.0.carrier.clone());
-        Self(Arc::new(Inner { key, pool, carrier, stapled: RwLock::default() }))
+        Self(Arc::new(Inner::new(key, pool, carrier)))
     }
 
     /// The key that requests are signed with.
