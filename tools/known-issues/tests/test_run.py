@@ -42,6 +42,14 @@ class Runner(unittest.TestCase):
     def test_a_file_that_does_not_load_fails_the_run(self):
         self.assertEqual(play("@unknown", "pass")[0], 1)
 
+    def test_long_scenarios_begin_early_and_files_take_turns(self):
+        with tempfile.TemporaryDirectory() as folder:
+            for file, seconds in ("a", 100), ("b", 100), ("c", 400):
+                scenarios = "".join(f"def {file}{n}(): pass\n" for n in range(3))
+                Path(folder, f"{file}.py").write_text(f"from lib.scenarios import *\n{scenarios}run([{file}0, {file}1, {file}2], seconds={seconds})\n")
+            output = subprocess.check_output([RUN, "--python", sys.executable, "--folder", folder, "--jobs", "1"], text=True)
+        self.assertEqual(" ".join(line[:2] for line in output.splitlines()[:-1]), "c0 a0 b0 c1 c2 a1 b1 a2 b2")
+
 
 if __name__ == "__main__":
     unittest.main()
