@@ -17,7 +17,17 @@ isolated() {
     fi
 }
 
+# Runs a command on the processor time that nothing else wants.
+in_spare_time() {
+    if chrt --idle 0 true 2> /dev/null; then
+        chrt --idle 0 "$@"
+    else
+        nice -n 19 "$@"
+    fi
+}
+
 declare -A running_lanes=()
+begun_lanes=() failed_lanes=()
 
 # lane NAME COMMAND...
 lane() {
@@ -27,25 +37,47 @@ lane() {
     echo "==== [${SECONDS} s] $name begins: $*"
     (
         trap - INT # A script's background jobs would ignore Ctrl-C.
-        began=$SECONDS code=0
-        "$@" < /dev/null > "$log" 2>&1 || code=$?
-        flock target/ci cat <(echo "==== the log of $name") "$log" <(echo "==== $name took $((SECONDS - began)) s, and exited with $code")
+        code=0
+        TIMEFORMAT="$(printf '%-10s began at %4d s' "$name" $SECONDS) and took %0R s. Processor: %0U s, and %0S s in the kernel"
+        { time "$@" < /dev/null > "$log" 2>&1; } 2> "target/ci/$name.time" || code=$?
+        flock target/ci cat <(echo "==== the log of $name") "$log" <(echo "==== [${SECONDS} s] $name exited with $code")
         exit "$code"
     ) &
     running_lanes[$name]=$!
+    begun_lanes+=("$name")
     has_room_for_lanes || wait_for_lanes
 }
 
-# Lets the named lanes end, or else all, so that one run shows all their failures. Exits if any has failed.
+# Lets the named lanes end, or else all. A failure is only noted, so that one run shows them all.
 wait_for_lanes() {
-    local name failed=()
+    local name
     for name in ${*:-${!running_lanes[*]}}; do
-        [ -z "${running_lanes[$name]-}" ] || wait "${running_lanes[$name]}" || failed+=("$name")
+        [ -z "${running_lanes[$name]-}" ] || wait "${running_lanes[$name]}" || failed_lanes+=("$name")
         unset "running_lanes[$name]"
     done
-    for name in "${failed[@]}"; do
+}
+
+# Lets the named lanes end, and finishes if one of them has failed.
+need_lanes() {
+    local name
+    wait_for_lanes "$@"
+    for name; do
+        [[ " ${failed_lanes[*]} " != *" $name "* ]] || finish
+    done
+}
+
+# Lets all lanes end, prints their failures and times, and exits.
+finish() {
+    local name
+    wait_for_lanes
+    for name in "${failed_lanes[@]}"; do
         echo "==== $name FAILED. The end of target/ci/$name.log:"
         tail -n 40 "target/ci/$name.log"
     done
-    [ ${#failed[@]} = 0 ] || { echo "==== [${SECONDS} s] FAILED: ${failed[*]}"; exit 1; }
+    for name in "${begun_lanes[@]}"; do
+        echo "==== $(< "target/ci/$name.time")"
+    done
+    [ ${#failed_lanes[@]} = 0 ] || { echo "==== [${SECONDS} s] FAILED: ${failed_lanes[*]}"; exit 1; }
+    echo "==== [${SECONDS} s] all passed"
+    exit 0
 }

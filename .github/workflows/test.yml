@@ -22,10 +22,10 @@ jobs:
     steps:
       - uses: actions/checkout@v4
         with:
-          fetch-depth: 0 # The scenarios of upgrades build an earlier commit.
+          fetch-depth: 0 # The scenarios of upgrades build earlier commits.
       - uses: actions/setup-node@v4
         with:
           node-version: 20
       - run: apt-get update --quiet=2 && apt-get install --quiet=2 python3-dev python3-venv
-      - run: rustup component add clippy rustfmt
+      - run: rustup component add clippy rustfmt && rustup target add wasm32-unknown-unknown
       - run: .ci/run
