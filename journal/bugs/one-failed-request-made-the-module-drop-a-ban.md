@@ -16,12 +16,17 @@
 
 ## The unsigned state
 
-**Still open.** The contact can leave a ban out of that state: `module-takes-no-unsigned-state-at-a-gap`.
+**How it showed.** The contact could leave a ban out of that state, also under `unverifiable: refuse`.
 
 **What failed.** We then tried it: without the deadline that scenario holds, since the room stays partial. The test above no longer ends. Any member can send an event whose parent it keeps from the witnesses, so any member could keep the room partial for ever, also under `unverifiable: refuse`.
 
-No module can both finish and keep the ban. A reviewer saw a fix that is left to try: to stay partial only under `unverifiable: refuse`. In one run the gap has a ban, and in the other only messages. If the witnesses never get it and the contact gives the same state in both, the module sees the same. It must finish in the second, and so finishes without the ban in the first.
+No module can both finish and keep the ban. In one run the gap has a ban, and in the other only messages. If the witnesses never get it and the contact gives the same state in both, the module sees the same. It must finish in the second, and so finishes without the ban in the first.
 Keeping the bans from the contact's first answer would pass the scenario, in which it changes its story, and stop no contact that lies both times.
 
 A model that had written none of this agrees that no module can both finish and keep the ban there. But that is a choice between a wait and a wrong state, and the proof does not show that the wait is worse.
-A room that stays partial can end when a witness gets the gap, or when the operator decides. That was not built.
+
+**Fix.** The operator makes that choice with `unverifiable`. Under `refuse` there is no deadline, and the room stays partial until the witnesses sign. The other values keep Synapse's own behaviour, and the label `unverified`.
+
+**Test.** The scenario `module-takes-no-unsigned-state-at-a-gap`, and `test_under_refuse_the_room_stays_partial_at_a_gap_that_the_witnesses_lack`. The test that forbids the wait now runs with the default setting.
+
+**Cost.** Under `refuse`, a member that withholds one event from the witnesses during a join keeps that room partial.

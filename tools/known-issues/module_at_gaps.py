@@ -1,9 +1,10 @@
 """The Synapse module at a gap that its witnesses lack."""
 from lib.federation import Server, escape, require_alike
 from lib.module import MEMBER, Front, Home, is_partial, merge_behind_gap, start_homes
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 
+@must_hold
 def module_takes_no_unsigned_state_at_a_gap():
     """While the members are fetched, a merge arrives whose one parent lies in a gap, after a ban. The witness never gets that parent, and the
     contact then leaves the ban out of the state there. The room must keep the ban, or stay partial. In the control the contact is honest."""

@@ -3,8 +3,9 @@
 
 The witnesses sign the state after that parent, as they did for the join. If they do not know the
 parent, either they are behind or the contact keeps it to itself, so that the room stays partial.
-Nothing tells the two apart. So Synapse tries again for a while, and then keeps what the room's
-servers say, as it would without the module. A state that rests on that is not called verified.
+Nothing tells the two apart. So Synapse tries again, under `unverifiable: refuse` for as long as it
+takes. Otherwise it keeps what the room's servers say after a while, as it would without the module.
+A state that rests on that is not called verified.
 """
 
 import logging
@@ -18,6 +19,7 @@ from synapse.module_api import ModuleApi
 from synapse.storage.databases.main.events_worker import EventRedactBehaviour
 
 from . import patience
+from .config import Config
 from .copies import REDACTION, Copies
 from .internals import Overlay
 from .proven_states import ProvenStates, State
@@ -41,10 +43,15 @@ class RoomServers:
 
 class Gaps:
     def __init__(
-        self, api: ModuleApi, witnesses: Witnesses, states: ProvenStates, context_of: ContextOf
+        self,
+        api: ModuleApi,
+        config: Config,
+        witnesses: Witnesses,
+        states: ProvenStates,
+        context_of: ContextOf,
     ) -> None:
         """`context_of` is Synapse's own function."""
-        self._api, self._hs = api, api._hs
+        self._api, self._hs, self._config = api, api._hs, config
         self._witnesses, self._states, self._context_of = witnesses, states, context_of
 
     async def context_of(
@@ -60,7 +67,7 @@ class Gaps:
             return await self._merge(event, proven), outcomes
 
         servers.deadline = servers.deadline or time.monotonic() + patience.PATIENCE_SECONDS
-        if time.monotonic() < servers.deadline:
+        if self._config.refuses_unverified or time.monotonic() < servers.deadline:
             raise Unvouched(f"the witnesses lack a parent of {event.event_id}")
         context = await self._from_servers(event, servers)
         if not context:

@@ -64,7 +64,7 @@ class WholeStates:
         self._receiving = receiving = self._hs.get_federation_event_handler()
         self._context_of = receiving._compute_event_context_with_maybe_missing_prevs
         receiving._compute_event_context_with_maybe_missing_prevs = self.context_of
-        self._gaps = Gaps(self._api, self._witnesses, self._states, self._context_of)
+        self._gaps = Gaps(self._api, self._config, self._witnesses, self._states, self._context_of)
 
     async def sync_room(self, initial_destination, other_destinations, room_id):
         """Synapse would go through the room's servers only once, and give up at any other failure."""

@@ -512,19 +512,45 @@ class Members(JoinTest):
         self.shorten_patience()
         for silence in (AsyncMock(side_effect=HttpResponseException(403, "", b"{}")), Deferred):
             self.setUp()
-            await self.start()
+            await self.start(unverifiable=None)
             self.contact.named = ["troll"]
             async with self.before_the_members_come():
-                self.room.ids["join"] = (await self.own.current_state(self.room))[MEMBER, self.user]
-                self.room.add("gap", {"type": "m.room.message"}, prev="parent")
-                self.room.add("behind", {"type": "m.room.message"}, prev="join gap")
-                self.contact.copies["gap"] = self.room.events["gap"]
-                behind = parse(self.room.events["behind"])
-                await self.own.handler._process_pulled_event("contact", behind, backfilled=False)
-                self.assertTrue(await self.own.store.is_partial_state_event(behind.event_id))
+                await self.receive_event_behind_a_gap()
                 self.contact.before["state_ids"] = silence
             await self.assert_has_state()
             self.assert_counts()
+
+    @in_reactor
+    async def test_under_refuse_the_room_stays_partial_at_a_gap_that_the_witnesses_lack(self):
+        self.shorten_patience()
+        await self.start()
+        joining, start = self.own.hs.get_federation_handler(), Mock()
+        with patch.object(joining, "_start_partial_state_room_sync", start):
+            await self.begin_join()
+        await self.receive_event_behind_a_gap()
+        module, failures = joining._sync_partial_state_room.__self__, []
+
+        async def attempt(*arguments, sync_once=module._sync_once) -> bool:
+            if len(failures) == 3:
+                await Deferred()
+            failures.append(not await sync_once(*arguments))
+            return not failures[-1]
+
+        module._sync_once = attempt
+        joining._start_partial_state_room_sync(**start.call_args.kwargs)
+        # The pause after the first attempt is as long as the patience.
+        await self.wait_until(lambda: len(failures) >= 3 or not all(failures))
+        self.assertTrue(await self.own.store.is_partial_state_room(self.room.id))
+
+    async def receive_event_behind_a_gap(self):
+        """Only the contact knows one of its parents."""
+        self.room.ids["join"] = (await self.own.current_state(self.room))[MEMBER, self.user]
+        self.room.add("gap", {"type": "m.room.message"}, prev="parent")
+        self.room.add("behind", {"type": "m.room.message"}, prev="join gap")
+        self.contact.copies["gap"] = self.room.events["gap"]
+        behind = parse(self.room.events["behind"])
+        await self.own.handler._process_pulled_event("contact", behind, backfilled=False)
+        self.assertTrue(await self.own.store.is_partial_state_event(behind.event_id))
 
     async def join_beside_the_parent(self):
         """The join's parent enters the timeline, with the contact's state, before the members come."""
