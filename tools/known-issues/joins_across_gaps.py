@@ -2,9 +2,9 @@
 import time
 
 from lib.federation import in_room
-from lib.gaps import Home, await_event, following, make_gap, start_together
+from lib.gaps import Home, await_event, await_state, entries, following, make_gap, start_together
 from lib.hostile import event_id
-from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
+from lib.scenarios import CONTROL, FOLDER, execute, must_hold, program, require, run, set_up, within
 from lib.tellers import Teller
 
 
@@ -70,4 +70,57 @@ def newcomer_crosses_the_gap_of_a_room_that_talks():
     await_event(home, newcomer.say(room, sender=f"@roomstate:{newcomer.name}", patience=20))
 
 
-run([gap_right_before_our_join_is_crossed, second_server_joins_across_two_purges, newcomer_crosses_the_gap_of_a_room_that_talks], seconds=240)
+@set_up()
+def fill_from_database(server, home, room):
+    keys = FOLDER / "keys.json"
+    for command in (["keys", "fetch", home.database, "--notary", home.name, "--out", keys, "--trial"],
+                    ["import", home.database, "--room", room, "--keys", keys, "--data", server.data]):
+        done = execute(program("roomstate"), *command)
+        require(done.returncode in (0, 3), f"{command[0]} exits {done.returncode}: {done.stderr[-200:]}")
+
+
+def auto_join_after_an_import(is_purged):
+    with set_up():
+        home = Home().start()
+        home.tell(room := home.create())
+        is_purged and make_gap(home, room, [])
+        witness = joining("W", room, home)
+        CONTROL or fill_from_database(witness, home, room)
+    key = "m.room.member", f"@roomstate:{witness.start().name}"
+    require(within(30, lambda: key in home.entries(room)), "the witness does not join")
+    await_state(witness, room, home.tell(room))
+    join = home.entries(room)[key]
+    witness.kill(), witness.start()
+    await_state(witness, room, home.tell(room))
+    require(entries(witness, room) == home.entries(room) and home.entries(room)[key] == join, "the states differ, or it has joined again")
+
+
+@must_hold
+def auto_join_follows_an_imported_room():
+    """A witness is filled from Synapse's database, and lists that room in `auto_join`. In the control nothing is imported."""
+    auto_join_after_an_import(False)
+
+
+@must_hold
+def auto_join_follows_an_imported_purged_room():
+    """The same after a purge."""
+    auto_join_after_an_import(True)
+
+
+@must_hold
+def imported_purged_room_follows_its_source():
+    """A witness is filled from the database of a Synapse that has purged the room, and its user joins `via` that Synapse. In the control
+    nothing is purged."""
+    with set_up():
+        home = Home().start()
+        room, witness = home.create(), following("W", home)
+        CONTROL or make_gap(home, room, [])
+        fill_from_database(witness, home, room)
+        witness.start().set_membership(room, witness.user, "join", via=[home.name])
+        require(within(20, lambda: ("m.room.member", witness.user) in home.entries(room)), "Synapse does not have the join")
+    await_state(witness, room, home.tell(room), 60)
+    await_event(home, witness.say(room, patience=20))
+
+
+run([gap_right_before_our_join_is_crossed, second_server_joins_across_two_purges, newcomer_crosses_the_gap_of_a_room_that_talks,
+     auto_join_follows_an_imported_room, auto_join_follows_an_imported_purged_room, imported_purged_room_follows_its_source], seconds=240)

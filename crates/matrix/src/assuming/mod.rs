@@ -106,6 +106,10 @@ async fn sources_to_ask(
         }
         let mut users = users_to_ask_for(room)?;
         users.extend(joining.map(|it| it.user).filter(|it| !users.contains(it)));
+        // In an imported room, our first join may lie beyond the gap.
+        if users.is_empty() {
+            users = room.users_with_waiting_join()?;
+        }
         Ok((sources, users))
     };
     room.run(Priority::Bulk, look).await

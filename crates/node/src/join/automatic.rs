@@ -13,6 +13,7 @@ use roomstate_store::tables::FOLLOWED_UPGRADES;
 use tokio::time::sleep;
 
 use super::{JoinError, JoinRequest, Joins, MAX_CONTACTS, PlainJoins, Stage};
+use crate::rooms::{has_had_user, other_servers};
 use crate::{JobError, LiveRoom, Priority};
 
 /// Whoever may upgrade a room could otherwise lead this server through any number of rooms.
@@ -145,10 +146,37 @@ async fn attempt(
     via.retain(|name| name != joins.name() && HostPort::parse(name).is_some());
     via.truncate(MAX_CONTACTS);
     let request = JoinRequest { via, until: Some(Stage::Resident), ..JoinRequest::default() };
-    match joins.join(plain, &room_id, request).await {
-        Ok(_) | Err(JoinError::Held) => Ok(room_id),
+    match joins.join(plain.clone(), &room_id, request.clone()).await {
+        Ok(_) => Ok(room_id),
+        Err(JoinError::Held) => join_held(joins, plain, &room_id, request).await.map(|()| room_id),
         Err(error) => Err(error),
     }
+}
+
+/// A room that has been imported or posted gets no new events until one of our users is in it.
+async fn join_held(
+    joins: &Arc<Joins>,
+    plain: Arc<dyn PlainJoins>,
+    room_id: &RoomId,
+    mut request: JoinRequest,
+) -> Result<(), JoinError> {
+    let user = format!("@roomstate:{}", joins.name());
+    let look = |room: &mut LiveRoom| {
+        room.require_serving()?;
+        let has_entered = has_had_user(room) || !room.users_with_waiting_join()?.is_empty();
+        (!has_entered).then(|| other_servers(room)).transpose()
+    };
+    let room = joins.rooms.get(room_id).ok_or(JoinError::NotFound)?;
+    let Some(mut others) = room.run(Priority::Join, look).await? else { return Ok(()) };
+    if request.via.is_empty() {
+        others.truncate(MAX_CONTACTS);
+        request.via = others;
+    }
+    let no_deletion = joins.deleting.read().await;
+    // It is joined like a room that this server has left.
+    let join = joins.find_or_begin(plain, room_id, &user, request, (None, true))?;
+    drop(no_deletion);
+    join.stage_1().await.map(drop)
 }
 
 async fn locate(client: &Client, name: RoomName<'_>) -> Result<RoomAddress, JobError> {

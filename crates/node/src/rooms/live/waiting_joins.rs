@@ -1,6 +1,6 @@
 //! The joins of this server's users that wait for their ancestors.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_store::tables::FORGOTTEN_JOINS;
@@ -39,6 +39,24 @@ impl LiveRoom {
         user: &str,
         after_ts: Option<i64>,
     ) -> Result<bool, JobError> {
+        let own = self.waiting_changes()?.filter(|it| it.user == user);
+        let Some((ts, false)) = own.map(|it| (it.ts, it.is_leave)).max() else { return Ok(false) };
+        let forgotten = self.log_mut().get(FORGOTTEN_JOINS, user.as_bytes())?;
+        let forgotten = forgotten.and_then(|it| it.try_into().ok()).map(i64::from_be_bytes);
+        Ok(Some(ts) > after_ts.max(forgotten))
+    }
+
+    /// Those of our users who [have such a join](Self::has_waiting_join_of).
+    pub fn users_with_waiting_join(&mut self) -> Result<Vec<String>, JobError> {
+        let changing = BTreeSet::from_iter(self.waiting_changes()?.map(|it| it.user.clone()));
+        let mut users = Vec::new();
+        for user in changing {
+            users.extend(self.has_waiting_join_of(&user, None)?.then_some(user));
+        }
+        Ok(users)
+    }
+
+    fn waiting_changes(&mut self) -> Result<impl Iterator<Item = &Change>, JobError> {
         let own_name = self.context.settings.name.clone();
         let (WaitingJoins(changes), room) = self.slot();
         let mut known = std::mem::take(changes);
@@ -49,11 +67,7 @@ impl LiveRoom {
             };
             changes.insert(id, change);
         }
-        let own = changes.values().flatten().filter(|it| it.user == user);
-        let Some((ts, false)) = own.map(|it| (it.ts, it.is_leave)).max() else { return Ok(false) };
-        let forgotten = room.log_mut().get(FORGOTTEN_JOINS, user.as_bytes())?;
-        let forgotten = forgotten.and_then(|it| it.try_into().ok()).map(i64::from_be_bytes);
-        Ok(Some(ts) > after_ts.max(forgotten))
+        Ok(changes.values().flatten())
     }
 
     /// Says that nothing goes on with a join, which may wait here for good.
