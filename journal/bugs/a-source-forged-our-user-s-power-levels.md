@@ -12,4 +12,4 @@
 
 **Cost.** Our state then differs from the source's in that entry.
 
-**Still open.** In another server's name: `source-cannot-forge-a-third-server-s-power-levels`. A true entry whose server has lost or replaced its key looks the same, and crossing those gaps is what a source is named for.
+**In another server's name.** That stayed open at first, since a true entry whose key is lost looks the same. [Checking a source](../checking-a-source.md) has the rule that replaced this fix.

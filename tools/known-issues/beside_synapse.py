@@ -204,6 +204,7 @@ def source_cannot_forge_our_user_s_power_levels():
     require(event_id(forged) not in entries(server, room).values(), "A's state has the forged power levels")
 
 
+@must_hold
 def source_cannot_forge_a_third_server_s_power_levels():
     """The same in the name of a third server."""
     server, _, room, *_, forged = follow_into_forged_state()

@@ -25,6 +25,7 @@ pub mod queue;
 pub mod readiness;
 pub mod replicas;
 pub mod residents;
+pub mod sources;
 pub mod sync;
 mod time;
 pub mod timers;

@@ -160,23 +160,30 @@ impl Keyring {
         }
     }
 
-    async fn fetch(self, server: ServerName, key_id: String, address: Option<IpAddr>) {
-        let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
+    /// The document that a server publishes now, if it answers. Nothing is learnt from it.
+    pub async fn published_by(&self, server: &str) -> Option<KeyDocument> {
+        self.ask_for_own_keys(server).await.map(|it| it.0)
+    }
+
+    /// Also gives the time on that server's clock.
+    async fn ask_for_own_keys(&self, server: &str) -> Option<(KeyDocument, Option<i64>)> {
+        let request = self.0.client.get(server, OWN_KEYS_PATH).lane(Lane::Join);
         let request = request.timeout(Timers::DEFAULT.keys.key_fetch);
         let request = request.max_response_bytes(MAX_PUBLISHED_BYTES);
         let fetching = async {
             let response = request.send_patiently(2 * Timers::DEFAULT.keys.key_fetch).await?;
             Ok::<_, ClientError>((response.date_ms(), response.bytes().await?))
         };
-        match fetching.await {
-            Ok((date_ms, body)) => {
-                let document = str::from_utf8(&body).ok().and_then(KeyDocument::parse);
-                if let Some(document) = document.filter(|document| document.server() == server) {
-                    self.learn(&document, Source::Direct);
-                    self.0.archive.lock().set_clock(&server, date_ms, now());
-                }
-            }
-            Err(error) => tracing::debug!(server = server.as_str(), %error, "cannot fetch keys"),
+        let note = |error: &ClientError| tracing::debug!(server, %error, "cannot fetch keys");
+        let (date_ms, body) = fetching.await.inspect_err(note).ok()?;
+        let document = KeyDocument::parse(str::from_utf8(&body).ok()?)?;
+        (document.server() == server).then_some((document, date_ms))
+    }
+
+    async fn fetch(self, server: ServerName, key_id: String, address: Option<IpAddr>) {
+        if let Some((document, date_ms)) = self.ask_for_own_keys(&server).await {
+            self.learn(&document, Source::Direct);
+            self.0.archive.lock().set_clock(&server, date_ms, now());
         }
         let is_found = !self.request_keys(&server, &key_id).is_empty();
         let mut fetches = self.0.fetches.lock();

@@ -8,7 +8,7 @@ use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
-use super::forgeries::{fetch_unforged_state, is_forged};
+use super::forgeries::{fetch_unforged_state, forged_among};
 use super::own_events::{
     first_missed, known_extremities, stranded, stranded_beside, unknown_settings,
 };
@@ -155,7 +155,7 @@ async fn lacking_among(
             (None, Some(waiting)) => lacking.push(waiting),
             (None, None) => {
                 if let Some(copy) = fetch_one(source, id).await
-                    && !is_forged(source, &copy).await?
+                    && forged_among(source, [&copy]).await?.is_empty()
                 {
                     copies.insert(id, copy.clone());
                     lacking.push(copy);

@@ -1,13 +1,21 @@
-//! State events that a source has forged in the name of our own users. In another server's name, a forgery
-//! looks like a true event whose key is lost. But we know what we have signed.
+//! State events that a source has forged in another server's name. [`Offered::belief`] has the rule.
 
-use roomstate_event::{EventId, Pdu};
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_federation::ClientError;
-use roomstate_node::{JobError, LiveRoom, Priority};
+use roomstate_node::keys::Unverified;
+use roomstate_node::rooms::restricts;
+use roomstate_node::{LiveRoom, Priority};
+use roomstate_protocol::sources::{Belief, Offered, Signature};
 use roomstate_room::assumed::Unchecked;
 
 use crate::RemoteHistory;
 use crate::remote_state::fetch_state;
+
+/// A server that has vanished takes a time-out, so several are asked at once.
+const MAX_CHECKED_AT_ONCE: usize = 16;
 
 /// Like [`fetch_state`], but our present entry takes the place of a forged one.
 pub(super) async fn fetch_unforged_state(
@@ -15,16 +23,14 @@ pub(super) async fn fetch_unforged_state(
     at: EventId,
     copies: &mut Unchecked,
 ) -> Result<Vec<EventId>, ClientError> {
-    let (mut state, mut forged) = (fetch_state(source, at, copies).await?, Unchecked::new());
-    for (id, copy) in copies.iter() {
-        forged.extend(is_forged(source, copy).await?.then(|| (*id, copy.clone())));
-    }
-    copies.retain(|id, _| !forged.contains_key(id));
+    let mut state = fetch_state(source, at, copies).await?;
+    let forged = forged_among(source, copies.values()).await?;
+    let forged = Unchecked::from_iter(forged.iter().filter_map(|id| copies.remove_entry(id)));
     let from = source.holder.clone();
     let mend = move |room: &mut LiveRoom| {
         for id in Vec::from_iter(state.extract_if(.., |id| forged.contains_key(id))) {
-            tracing::warn!(room = room.room_id().as_str(), %from, "leaving out {id}, which this server has not signed");
             let (entry, present) = (&forged[&id], room.present().state()?);
+            tracing::warn!(room = room.room_id().as_str(), %from, "leaving out {id}, which {} has not signed", entry.origin());
             state.extend(room.get(
                 present,
                 entry.event_type(),
@@ -36,18 +42,61 @@ pub(super) async fn fetch_unforged_state(
     Ok(source.room.run(Priority::Bulk, mend).await?)
 }
 
-/// Whether an event that the room lacks is such a forgery. Until the room has our join, it may be a true
-/// one from an earlier server of our name.
-pub(super) async fn is_forged(source: RemoteHistory<'_>, event: &Pdu) -> Result<bool, JobError> {
-    let (room, name) = (source.room, source.matrix.rooms.context().settings.name.clone());
-    if event.state_key().is_none()
-        || name != event.origin()
-        || room.keys().verify_seeking(event, None).await.is_ok()
-    {
-        return Ok(false);
+/// The forgeries among events that the room lacks. It fails while one of them cannot be told from a true event.
+pub(super) async fn forged_among(
+    source: RemoteHistory<'_>,
+    events: impl IntoIterator<Item = &Pdu>,
+) -> Result<BTreeSet<EventId>, ClientError> {
+    let name = source.matrix.name();
+    let doubted = events.into_iter().filter(|it| kind_of(it, name).needs_signature());
+    let doubted = Vec::from_iter(doubted.cloned());
+    let has_present = |room: &mut LiveRoom| Ok(room.own_state()?.is_some());
+    if doubted.is_empty() || !source.room.run(Priority::Bulk, has_present).await? {
+        return Ok(BTreeSet::new());
     }
-    let has_joined = move |room: &mut LiveRoom| {
-        Ok(room.require_serving().is_ok() && room.present().is_in_room(&name)?)
+    let judge = |event: Pdu| async move {
+        match kind_of(&event, name).belief(signature_of(source, &event).await) {
+            Belief::Believed => Ok(None),
+            Belief::Forged => Ok(Some(event.id())),
+            Belief::Undecided => Err(ClientError::Unreachable(format!(
+                "{} must confirm its key for {}. If it is gone for good, name a notary that has \
+                 that key, or assume the state by hand",
+                event.origin(),
+                event.id()
+            ))),
+        }
     };
-    room.run(Priority::Bulk, has_joined).await
+    let beliefs = stream::iter(doubted).map(judge).buffer_unordered(MAX_CHECKED_AT_ONCE);
+    Ok(beliefs.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+fn kind_of(event: &Pdu, own_name: &str) -> Offered {
+    match event.state_key() {
+        None => Offered::Message,
+        Some(_) if event.origin() == own_name => Offered::OurEntry,
+        Some(key) if event.event_type() == "m.room.member" && key == event.sender() => {
+            Offered::OwnMembership
+        }
+        Some(_) if restricts(event) => Offered::Restriction,
+        Some(_) => Offered::Entry,
+    }
+}
+
+async fn signature_of(source: RemoteHistory<'_>, event: &Pdu) -> Signature {
+    let keys = source.room.keys();
+    let server = match keys.verify_seeking(event, None).await {
+        Ok(_) => return Signature::Good,
+        Err(Unverified::Bad(_)) => return Signature::Bad,
+        Err(
+            Unverified::Lacking(key) | Unverified::NoNotary(key) | Unverified::NotNotarised(key),
+        ) => key.server,
+    };
+    // A search for a key does not say whether its server has denied it, or has not been reached.
+    let Some(document) = source.matrix.rooms.context().keys.keyring().published_by(&server).await
+    else {
+        return Signature::Unanswered { is_server_known: keys.event_keys().knows(&server) };
+    };
+    let mut published = Keys::default();
+    document.keys_for(event).for_each(|it| _ = published.insert(&server, &it.id, it.key));
+    event.verify_signer(&server, &published).map_or(Signature::Bad, |()| Signature::Good)
 }

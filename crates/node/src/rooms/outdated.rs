@@ -4,10 +4,12 @@
 //! An event on old parents makes every other server merge, which can lift a ban that has come since.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use roomstate_event::{EventId, ServerName, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
+use roomstate_room::assumed::Source;
 use roomstate_room::{Position, SERVER_ACL};
 
 use super::LiveRoom;
@@ -26,6 +28,9 @@ const TIMERS: Timers = Timers::DEFAULT;
 const MAX_LEADS: usize = 64;
 /// Beyond so many waiting events, any of them may be the one that matters.
 const MAX_READ: usize = 4096;
+/// For so long after a crossing, the next gap of the same source holds no send up. Any member can have a
+/// Synapse build on one gap after another, and parents of that age are no older than a slow server's.
+const JUST_CROSSED: Duration = Duration::from_secs(60);
 
 /// Something that rests on the room's present.
 #[derive(Clone, Copy, Debug)]
@@ -108,7 +113,7 @@ pub fn require_current(room: &mut LiveRoom, act: Act) -> Result<(), JobError> {
 
 /// Whether what a server has shown, or is about to, may yet resolve or stop a send.
 pub(super) fn may_change(room: &mut LiveRoom) -> Result<bool, JobError> {
-    let new = server_with(room, |room, it, lead| Ok(is_new(lead) && is_chosen(room, it)))?;
+    let new = server_with(room, |room, it, lead| Ok(is_new(lead) && is_waited_for(room, it)))?;
     Ok(is_asking(room) || new.is_some() || may_show_demotion(room)?)
 }
 
@@ -119,7 +124,8 @@ fn may_show_demotion(room: &mut LiveRoom) -> Result<bool, JobError> {
     }
     let demoting = demoting_servers(room)?;
     let may_show = |room: &mut LiveRoom, server: &ServerName, lead: &Lead| {
-        Ok(is_new(lead) && (demoting.contains(server) || !demotions::signers(room)?.is_empty()))
+        let may_hide_one = demoting.contains(server) && !has_just_followed(room, server);
+        Ok(is_new(lead) && (may_hide_one || !demotions::signers(room)?.is_empty()))
     };
     Ok(!demoting.is_empty()
         && (!room.context.hearings.has_asked_followers(room.room_id())
@@ -234,7 +240,8 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                 .into()
         }),
         Doubt::ChosenIsAhead => {
-            server_with(room, |room, it, lead| Ok(is_ahead(lead, now().time) && is_chosen(room, it)))?.map(|server| {
+            let counts = if matches!(act, Act::VouchFor(_)) { is_chosen } else { is_waited_for };
+            server_with(room, |room, it, lead| Ok(is_ahead(lead, now().time) && counts(room, it)))?.map(|server| {
                 format!(
                     "{server} has events in that room that cannot be resolved here, and a new event \
                      could undo them. If that lasts, name it in `assume.from`, or run \
@@ -382,6 +389,18 @@ fn is_chosen(room: &mut LiveRoom, server: &ServerName) -> bool {
             && room.present().withdrawn_heads().is_empty()
 }
 
+fn is_waited_for(room: &mut LiveRoom, server: &ServerName) -> bool {
+    is_chosen(room, server) && !has_just_followed(room, server)
+}
+
+/// A crossing from before this server's start does not count, since it has missed some of what came then.
+fn has_just_followed(room: &LiveRoom, server: &ServerName) -> bool {
+    let (now, Some((_, origin))) = (now(), room.assumptions().last()) else { return false };
+    let age = Duration::from_millis(now.unix_ms.abs_diff(origin.made_at_ms));
+    matches!(&origin.source, Source::Named(name) if name == server)
+        && age < JUST_CROSSED.min(now.time.since(Time::ZERO))
+}
+
 fn may_be_out(room: &mut LiveRoom, user: &str) -> Result<bool, JobError> {
     let waiting = room.waiting().filter(|id| !room.untaken.is_event_dismissed(id));
     let waiting = Vec::from_iter(waiting.take(MAX_READ + 1));
@@ -429,8 +448,6 @@ fn leads(room: &LiveRoom) -> Vec<(ServerName, Lead)> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

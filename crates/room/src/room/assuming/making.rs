@@ -48,14 +48,18 @@ impl<L: Log> Room<L> {
         assumption: &Assumption,
         copies: &Unchecked,
     ) -> Result<Standing, RoomError> {
-        self.assume_state_sparing(assumption, copies, |_, _, _| false)
+        self.assume_state_sparing(assumption, copies, None, |_, _, _| false)
     }
 
     /// The same, but a stand-in stays a forward extremity if it `is_spared`, given the assumed state.
+    ///
+    /// A room that has its `own` state from before the gap takes no new entry unjudged. Each must pass the
+    /// rules against those of its `auth_events` that are to be had, or else the entry of `own` stays.
     pub fn assume_state_sparing(
         &mut self,
         assumption: &Assumption,
         copies: &Unchecked,
+        own: Option<StateId>,
         is_spared: impl Fn(&mut Self, Position, StateId) -> bool,
     ) -> Result<Standing, RoomError> {
         let Assumption { at, state, stand_ins, origin } = assumption;
@@ -85,13 +89,21 @@ impl<L: Log> Room<L> {
         let mut prev = Events::new();
         for &(id, is_vouched_for) in &needed.outliers {
             let outlier = self.copy_among(&id, copies)?.ok_or(RoomError::Unresolved(id))?;
+            // Redaction strips what lets a third party's invite, or a restricted join, pass the rules.
+            let is_beyond_judging = outlier.is_too_redacted() && outlier.event_type() == MEMBER;
+            let is_vouched_for = is_vouched_for && (own.is_none() || is_beyond_judging);
             let taking =
                 Taking { trusted: Trusted::Outlier, origin, prev, before: None, is_vouched_for };
             prev = Events::from_slice(&[self.take_on_trust(&outlier, taking)?]);
         }
+        let own = own.map(|state| self.snapshot(state));
         let history = &mut self.dag.history;
-        let entries = entries.iter().filter_map(|id| history.find(id));
-        let entries = entries.filter_map(|it| Some((history.key_at(it)?, it))).collect();
+        let entry = |event: Event| {
+            let key = history.key_at(event)?;
+            let is_accepted = history.verdict(event).is_ok();
+            Some((key, if is_accepted { event } else { history.get(own?, key)? }))
+        };
+        let entries = entries.iter().filter_map(|id| history.find(id)).filter_map(entry).collect();
         history.tidy();
         let assumed = history.state_of(&entries).id();
         let mut stand_ins = Vec::from_iter(stand_ins.iter().take(MAX_STAND_INS));
@@ -189,10 +201,14 @@ impl<L: Log> Room<L> {
             };
             let flaw = match key {
                 None => Some(Flaw::NotState(id)),
-                Some(key) if is_accepted => {
+                // A source goes on naming an entry that was left out at an earlier gap.
+                Some(key)
+                    if is_accepted
+                        || may_lack_some && (key.0 == MEMBER || self.is_outlier(&id)) =>
+                {
                     by_key.insert(key, id).filter(|it| *it != id).map(|it| Flaw::Clash(it, id))
                 }
-                Some(key) => (!may_lack_some || key.0 != MEMBER).then_some(Flaw::Rejected(id)),
+                Some(_) => Some(Flaw::Rejected(id)),
             };
             if let Some(flaw) = flaw {
                 return Ok(Err(flaw));

@@ -1,6 +1,6 @@
-//! Bans and other restrictions that an assumed state shows no sign of.
+//! What an assumed state shows no sign of, although the room has it.
 
-use roomstate_resolve::{Event, History, StateId};
+use roomstate_resolve::{Event, History, Snapshot, StateId};
 use roomstate_rules::Key;
 
 use crate::room::restrictions::cited;
@@ -9,9 +9,7 @@ use crate::{Effect, Log, Position, Room};
 impl<L: Log> Room<L> {
     /// Whether the state after `head` has a restriction that `assumed` neither has nor has replaced.
     pub fn has_restriction_unknown_to(&mut self, head: Position, assumed: StateId) -> bool {
-        let history = &mut self.dag.history;
-        history.tidy();
-        let states = [history.after(head.event()), assumed].map(|state| history.snapshot(state));
+        let states = self.beside(head, assumed);
         let (history, mut has_one) = (&self.dag.history, false);
         history.visit_differing_entries(states, |key, [ours, theirs]| {
             has_one |= ours.is_some_and(|ours| {
@@ -20,6 +18,33 @@ impl<L: Log> Room<L> {
             });
         });
         has_one
+    }
+
+    /// Whether `assumed` differs from the state after `head` in a way that no later events explain. It has
+    /// dropped an entry, or put an older one back, or a user has acted in it under other power levels.
+    /// Only a merge can tell whether that was state resolution or a lie.
+    pub fn is_set_back_by(&mut self, head: Position, assumed: StateId) -> bool {
+        let states = self.beside(head, assumed);
+        let (history, mut is_set_back) = (&self.dag.history, false);
+        let levels = history.get(states[0], Key::POWER_LEVELS);
+        let evades_levels = |key, entry| {
+            let cited = cited(history, entry, Key::POWER_LEVELS);
+            history.is_outlier(entry)
+                && history.sender_at(entry) != key
+                && levels.is_some_and(|it| !may_follow(history, Key::POWER_LEVELS, cited, it))
+        };
+        history.visit_differing_entries(states, |key, [ours, theirs]| {
+            is_set_back |= theirs.is_none_or(|theirs| {
+                may_follow(history, key, ours, theirs) || evades_levels(key, theirs)
+            });
+        });
+        is_set_back
+    }
+
+    fn beside(&mut self, head: Position, assumed: StateId) -> [Snapshot; 2] {
+        let history = &mut self.dag.history;
+        history.tidy();
+        [history.after(head.event()), assumed].map(|state| history.snapshot(state))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
-use roomstate_room::assumed::{Assumption, Origin, Standing, Unchecked};
+use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 use roomstate_room::{Position, Room, RoomError, StateId};
 use roomstate_store::Database;
 use roomstate_store::tables::{WITHDRAW_ASSUMPTIONS, WITHDRAWN_ENTRIES};
@@ -19,15 +19,28 @@ const MAX_WITHDRAWN_NOTED: usize = 2048;
 impl LiveRoom {
     /// Like [`Room::assume_state`]. The events that wake are treated as any others that do.
     ///
-    /// A stand-in with a restriction that the state's source has missed stays, to be merged.
+    /// A stand-in with a restriction that the state's source has missed stays, to be merged. The word of a
+    /// server in `assume.from` is also held against the room's [own state](Self::own_state).
     pub fn assume_state(
         &mut self,
         assumption: &Assumption,
         copies: &Unchecked,
     ) -> Result<Standing, JobError> {
-        self.assume(|room| {
-            room.assume_state_sparing(assumption, copies, Room::has_restriction_unknown_to)
-        })
+        let is_named = matches!(assumption.origin.source, Source::Named(_));
+        let own = if is_named { self.own_state()? } else { None };
+        let is_spared = |room: &mut Room<Database>, head, assumed| {
+            room.has_restriction_unknown_to(head, assumed)
+                || own.is_some() && room.is_set_back_by(head, assumed)
+        };
+        self.assume(|room| room.assume_state_sparing(assumption, copies, own, is_spared))
+    }
+
+    /// The present state, once one of our users is in it. Until then the room may lack any part of the past,
+    /// even the true events of an earlier server of our name.
+    pub fn own_state(&mut self) -> Result<Option<StateId>, JobError> {
+        let name = self.context.settings.name.clone();
+        let has_joined = self.require_serving().is_ok() && self.present().is_in_room(&name)?;
+        has_joined.then(|| self.present().state()).transpose()
     }
 
     /// The same for [`Room::assume_copy`].

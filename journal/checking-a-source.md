@@ -1,0 +1,52 @@
+# Checking a source
+
+## The problem
+
+A server in `assume.from` could put any entry into the state after a gap, except in the name of our own users. In the scenarios it removed the room's creator by leaving out
+a join, banned the creator by an event that the rules reject, and gave itself power in a third server's name. A plain member can mislead a Synapse, so this is not only about
+sources that lie.
+
+A source is named because some history cannot be checked, and lost keys are a common cause. So "check everything" would undo the feature.
+
+## The rule
+
+A server checks a source only once it has a state of its own, which is when one of its users is in the room. `protocol/src/sources.rs` decides on signatures,
+and `room/src/room/assuming/` applies the authorisation rules and decides on merges. [The protocol's page](../docs/protocol/gaps.md#what-a-source-cannot-forge) has the three checks.
+
+## Options for signatures
+
+| Option | Result |
+|---|---|
+| Check only our own users' entries | The behaviour before. `source-cannot-forge-a-third-server-s-power-levels` fails. |
+| Leave out every entry whose signature does not verify, but for own memberships | A prototype. It **lifted an honest ban** whose server was down before we had its key, and stayed split from Synapse after that server was back. |
+| Require a signature exactly if any key of that server is known | A second prototype, which keeps that ban. By reading, it still lifts one that is signed with a new key while its server is silent. |
+| The same, but wait if a known server is silent about an unknown key | It keeps both bans. But anybody may invite, so a plain member could stop every crossing with one invite under a key that it shows only to Synapse. We saw that on paper. |
+| Wait only for a restriction, and leave any other such entry out | **Chosen.** Only a server with power can make us wait, and such a server can already stop our sends. |
+
+A search for a key does not say whether the server denied it or was not reached, so the check asks that server once more for what it publishes.
+
+Own memberships stay unchecked. They are nearly all of a large state, and their servers are the ones that vanish. A source can therefore still make a third server's user leave:
+`source-forges-no-leave-of-a-third-server-s-user` is a stated limit.
+
+## Options for the rules
+
+The first prototype took an entry unjudged if one of its `auth_events` was missing, so a ban escaped by citing an event that nobody has. The second took every redacted copy
+unjudged, which a source can make of its own events. Now an absent auth event counts as not cited, and only a redacted membership that the rules need whole is exempt.
+
+The prototypes dropped a rejected entry. A state without power levels lets everybody set state, so our present entry takes its place instead, as for a forgery.
+
+Passing the rules proves little, since an event chooses its own `auth_events`. Power levels that cite no earlier ones pass, and so does a ban that cites those. Only state resolution
+catches that, so our forward extremities stay and are merged. Every such merge can reset state, for instance by lifting the ban of a moderator who was demoted within the gap. So we merge only on a sign
+that no later event explains. A prototype merged for any new entry that cites older power levels. We exempt a user's own membership, since every join through a lagging server does that.
+
+## Gaps without end
+
+A source holds sends up until its gap is crossed. In `endless-gaps-silence-nobody` a plain member has Synapse build on about 44 gaps in a minute, and our user tries to speak twice a second.
+
+| | Messages taken | Longest silence |
+|---|---|---|
+| Sends wait for every crossing | 14 | 18 s |
+| Not within a minute of an earlier crossing | 96 | 12 s, before the first crossing |
+
+The price is that an event may be made on parents that are up to a minute old, which any slow server does too. A waiting demotion still stops it. A crossing from before a restart does not count.
+In a room so large that a crossing takes over six seconds, the rest between crossings is longer than that minute, and sends wait for the difference.
