@@ -1,13 +1,13 @@
 # A second user who was kicked behind a gap cannot join again
 
-**How it shows.** Synapse kicks two users of a server while that is down. The one who did not bring the room gets 503 for each join, even with `via`.
+**How it showed.** Synapse kicked two users of a server while that was down. The one who had not brought the room got 503 for each join, even with `via`.
 
 **Found by.** A model that attacked the fix.
 
 **Cause.** `lapsed_join` looks at refusing servers only for the user of the join's record. Another user's join is sent into our own copy, which refuses sends.
 
-**Fix.** None. Letting the record lapse for any user would let one refusing server replace it.
+**Fix.** Letting the record lapse for any user would let one refusing server replace it. So the record stays, and the join goes through the server that has shut us out, as with `via`. Its refusal is passed on.
 
-**Test.** The scenario `second-user-kicked-during-an-outage-can-join-again`, which is expected to fail.
+**Test.** The scenario `second-user-kicked-during-an-outage-can-join-again`.
 
-**Cost.** That user stays out. By reading, that ends once the first user has joined again.
+**Cost.** No other server is tried, even if the client names one.

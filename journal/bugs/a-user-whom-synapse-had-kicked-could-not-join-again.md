@@ -12,4 +12,13 @@
 
 **Cost.** One request for each repeated join that is unverified, which waits for five seconds at most.
 
-**Still open.** Until it joins again, such a user keeps the room in its list, and its leave gets 503. Only an event can change our copy, and one on old parents could undo bans. `user-kicked-during-an-outage-can-leave` is expected to fail.
+## The leave
+
+**How it showed.** Until it joined again, such a user kept the room in its list, and its leave got 503. Only an event can change our copy, and one on old parents could undo bans.
+
+**Fix.** While a server has shut us out by rule 13, or a removal waits, a leave goes through that server. If it refuses, the users' index notes that this join has ended elsewhere, as it does for a declined invite.
+Any other membership in our copy ends the note, and so does a join that succeeds.
+
+**Test.** The scenario `user-kicked-during-an-outage-can-leave`.
+
+**Cost.** If that server refuses us only for a while, as by an ACL that is lifted, the others still have the user as joined until it leaves once more.

@@ -89,6 +89,7 @@ def withheld_room_stops_no_sync_of_the_others():
     require(False, f"her syncs get {seen}")
 
 
+@must_hold
 def second_user_kicked_during_an_outage_can_join_again():
     """Ada has brought the room to her server, and Bob is in it too. Sam kicks both while that server is down. In the control it is up."""
     with set_up():
@@ -108,6 +109,8 @@ def second_user_kicked_during_an_outage_can_join_again():
         reply, found = bob.ask("POST", f"join/{escape(room)}", {}, server_name=home.name), sam.membership(room, bob)
         require(reply.status == 200 and found == "join", f"Synapse has him as {found}, and his join gets {reply}")
     eventually(30, check)
+    eventually(20, lambda: sam.await_event(room, bob.say(room)))
+    require(sam.membership(room, ada) == "leave" and room not in ada.ok("GET", "joined_rooms")["joined_rooms"], "Ada's kick is undone")
 
 
 @must_hold

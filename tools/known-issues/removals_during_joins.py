@@ -92,14 +92,23 @@ def user_kicked_during_an_outage_can_join_again():
     require_way_back(*kick_during_an_outage())
 
 
+@must_hold
 def user_kicked_during_an_outage_can_leave():
-    """As above, but she wants the room off her list."""
-    ada, room, _ = kick_during_an_outage()
+    """As above, but she wants the room off her list first."""
+    ada, room, sam = kick_during_an_outage()
 
     def check():
         reply = ada.ask_in(room, "POST", "leave", {})
         require(room not in ada.ok("GET", "joined_rooms")["joined_rooms"], f"she keeps the room, and her leave gets {reply}")
+        require(reply.status == 200, f"her leave gets {reply}")
+    since = ada.ok("GET", "sync")["next_batch"]
     eventually(15, check)
+    news = ada.ok("GET", "sync", since=since)["rooms"]
+    require(room not in news["join"] and (CONTROL or room in news["leave"]), f"her next sync has {news}")
+    ada.server.kill(), ada.server.start()
+    eventually(20, lambda: require(room not in ada.ok("GET", "joined_rooms")["joined_rooms"], "the room is back after a restart"))
+    require_way_back(ada, room, sam)
+    eventually(20, lambda: sam.await_event(room, ada.say(room)))
 
 
 run([user_kicked_while_the_last_page_travels_can_join_again, user_kicked_before_the_history_is_given_can_join_again,

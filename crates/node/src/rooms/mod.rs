@@ -84,7 +84,9 @@ pub(crate) use self::live::untaken::MAX_NAMED;
 pub use self::membership::restricts;
 pub use self::membership::{membership_in, membership_of};
 pub(crate) use self::noting_residents::{is_resident, note_residents, renew_residents};
-pub use self::outdated::{Act, Sign, may_hide_demotion, note_sign, require_current};
+pub use self::outdated::{
+    Act, Sign, may_hide_demotion, note_sign, require_current, servers_that_removed_us,
+};
 pub(crate) use self::outdated::{last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
 pub(crate) use self::own_place::{

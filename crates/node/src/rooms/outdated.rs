@@ -20,6 +20,7 @@ use super::levels::Levels;
 use super::live::door::{is_in_room, is_removed_behind_gap};
 use super::live::untaken::MAX_NAMED;
 use super::membership::membership_of;
+use super::own_place::other_servers;
 use super::stuck::{is_asking, is_stuck, is_unresolved};
 use crate::{Draft, JobError};
 
@@ -109,6 +110,19 @@ pub fn require_current(room: &mut LiveRoom, act: Act) -> Result<(), JobError> {
         }
     }
     Ok(())
+}
+
+/// The servers that have shut this one out behind a gap, by rule 13 or by a removal that waits. Our copy of the
+/// room then takes no event, so its users' own joins and leaves go through them.
+pub fn servers_that_removed_us(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    if room.require_serving().is_err() {
+        return Ok(Vec::new());
+    }
+    match server_with(room, is_refusing)? {
+        Some(server) => Ok(vec![server]),
+        None if is_removed_behind_gap(room)? => other_servers(room),
+        None => Ok(Vec::new()),
+    }
 }
 
 /// Whether what a server has shown, or is about to, may yet resolve or stop a send.

@@ -8,7 +8,8 @@ use axum::extract::{Path, State};
 use roomstate_event::{RoomId, ServerName, json};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, Invite, MEMBER};
-use roomstate_node::{AuthorError, Condition, Draft};
+use roomstate_node::rooms::{servers_that_removed_us, until_current};
+use roomstate_node::{AuthorError, Condition, Draft, Priority};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
@@ -125,6 +126,10 @@ pub(super) async fn change_to(
             via.clear();
         }
     }
+    let removers = if is_leave { removers_of(server, room_id).await? } else { Vec::new() };
+    if via.is_empty() && !removers.is_empty() && !is_retry(server, room_id, &draft, txn_id).await? {
+        via.clone_from(&removers);
+    }
     if via.is_empty() {
         return send_draft(server, room_id, draft, txn_id, renew_bans).await;
     }
@@ -155,6 +160,11 @@ pub(super) async fn change_to(
             server.replicas().save_records(None).await?;
         }
     }
+    if changed.as_ref().is_err_and(|it| it.status == 403)
+        && via.iter().any(|it| removers.contains(it))
+    {
+        server.users()?.note_unseen_removal(user_id, room_id, true).await?;
+    }
     let (event, room_state) =
         changed.map_err(|error| match may_have_joined && error.status.is_server_error() {
             true => roomstate_node::errors::unavailable(error.message),
@@ -170,6 +180,17 @@ pub(super) async fn change_to(
     let mut sent = Sent::of(&event, copies, room_state)?;
     sent.0.label = label;
     Ok(sent)
+}
+
+/// See [`servers_that_removed_us`].
+pub(super) async fn removers_of(
+    server: &Server,
+    room_id: &RoomId,
+) -> Result<Vec<ServerName>, MatrixError> {
+    let room = server.rooms.get(room_id).filter(|_| server.members.in_charge(room_id).is_none());
+    let Some(room) = room.filter(|it| it.is_whole()) else { return Ok(Vec::new()) };
+    until_current(&room).await;
+    Ok(room.run(Priority::Join, servers_that_removed_us).await?)
 }
 
 /// Whether a request's transaction has made an event here, also in a membership that has ended.

@@ -30,7 +30,7 @@ pub(crate) struct Entry {
     pub held: Option<(Membership, EventId)>,
     /// An open invite from another server.
     pub invite: Option<Invite>,
-    /// An invite in the room's state that the user has declined elsewhere.
+    /// An invite or a join in the room's state that has ended elsewhere.
     pub declined: Option<EventId>,
     /// When the membership last changed.
     pub changed: u64,
@@ -57,11 +57,18 @@ impl Entry {
     /// The membership, and the event that a user who is not joined is told of.
     pub fn shown(&self) -> (Membership, Option<EventId>) {
         match (self.held, &self.invite) {
-            (Some((Membership::Join, _)), _) => (Membership::Join, None),
+            (Some((Membership::Join, id)), _) if self.declined != Some(id) => {
+                (Membership::Join, None)
+            }
             (_, Some(invite)) => (Membership::Invite, Some(invite.event_id)),
             (Some((membership, id)), None) if self.declined != Some(id) => (membership, Some(id)),
             _ => (Membership::Leave, None),
         }
+    }
+
+    /// Whether the room's state has a join of the user's that has ended elsewhere.
+    pub fn has_unseen_removal(&self) -> bool {
+        self.declined.is_some_and(|id| self.held == Some((Membership::Join, id)))
     }
 
     /// Whether it says nothing of a membership, as after damage to the index.

@@ -29,12 +29,34 @@ const NAMED_IN_TOKENS: usize = 8;
 
 /// What has happened to a room or a user.
 pub(crate) enum Change {
-    Measured { room_id: RoomId, extent: Extent, status: Box<Status>, own: OwnEntries },
-    Unavailable { room_id: RoomId, reason: String, is_skipped: bool },
+    Measured {
+        room_id: RoomId,
+        extent: Extent,
+        status: Box<Status>,
+        own: OwnEntries,
+    },
+    Unavailable {
+        room_id: RoomId,
+        reason: String,
+        is_skipped: bool,
+    },
     Unheard(Vec<RoomId>),
     Gone(RoomId),
-    Invites { open: Vec<Invite>, joining: BTreeSet<RoomId> },
-    Declined { user: String, invite: roomstate_event::EventId, room_id: RoomId },
+    Invites {
+        open: Vec<Invite>,
+        joining: BTreeSet<RoomId>,
+    },
+    Declined {
+        user: String,
+        invite: roomstate_event::EventId,
+        room_id: RoomId,
+    },
+    /// Another server says that a user is out, although our copy of the room has its join. Or that is over.
+    UnseenRemoval {
+        user: String,
+        room_id: RoomId,
+        stands: bool,
+    },
 }
 
 /// One of a user's rooms.

@@ -78,8 +78,17 @@ impl Step {
                 self.entry(memory, (user, room_id)).change(serial, |entry| {
                     entry.invite.take_if(|it| it.event_id == invite);
                     // Our copy may have an earlier invite, which was behind this one.
-                    let held = entry.held.filter(|it| it.0 == Membership::Invite);
+                    let held = entry
+                        .held
+                        .filter(|it| it.0 == Membership::Invite || entry.has_unseen_removal());
                     entry.declined = Some(held.map_or(invite, |it| it.1));
+                })
+            }
+            Change::UnseenRemoval { user, room_id, stands } => {
+                self.entry(memory, (user, room_id)).change(serial, |entry| {
+                    if let Some((Membership::Join, join)) = entry.held {
+                        entry.declined = stands.then_some(join);
+                    }
                 })
             }
         }

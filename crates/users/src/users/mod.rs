@@ -183,6 +183,23 @@ impl Users {
         self.following().await?.index.save(change).await
     }
 
+    /// Notes whether a user is out of a room whose copy here has its join. No event can say so there, since
+    /// that copy is old. Any other membership in the copy ends the note.
+    pub async fn note_unseen_removal(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+        stands: bool,
+    ) -> Result<(), JobError> {
+        let index = &self.following().await?.index;
+        if index.room_of(user, room_id).is_none_or(|it| it.entry.has_unseen_removal() == stands) {
+            return Ok(());
+        }
+        index
+            .save(Change::UnseenRemoval { user: user.into(), room_id: room_id.clone(), stands })
+            .await
+    }
+
     /// Notes that the operator has deleted a room.
     pub fn note_deleted(&self, room_id: &RoomId) {
         self.following.get().iter().for_each(|it| it.notice(room_id));

@@ -19,6 +19,7 @@ use roomstate_protocol::join::spreading::HOLDERS_WANTED;
 use roomstate_users::JoinBasis;
 
 use self::interrupted::Attempt;
+use super::members::removers_of;
 use super::rooms::send_event;
 use crate::Server;
 
@@ -166,7 +167,14 @@ pub(super) async fn join(
             && room.run(Priority::Join, check).await.is_err()
     };
     let is_doubted = is_in_room && may_be_removed().await;
+    // The room's record is of its first user's join, and a refusal lets no other take its place.
+    let record = server.joins.get(&room_id).ok().and_then(|it| it.status());
+    let removers = match is_doubted && record.is_some_and(|it| it.user != draft.sender) {
+        true => removers_of(&server, &room_id).await?,
+        false => Vec::new(),
+    };
     let is_made = match is_in_room && !is_doubted {
+        _ if !removers.is_empty() => false,
         true => match send_event(&server, &room_id, draft.clone(), None, false).await {
             // Another server may be able to authorise a restricted join.
             Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
@@ -210,7 +218,7 @@ pub(super) async fn join(
         let Draft { sender, content, .. } = &draft;
         let joining = change_through(
             &server.matrix,
-            &contacts,
+            if removers.is_empty() { &contacts } else { &removers },
             &room_id,
             sender,
             Change::Join,
@@ -219,11 +227,12 @@ pub(super) async fn join(
         );
         // Our own copy has us in the room, so another server's refusal is not the last word.
         let joined = joining.await.map_err(|error| match error.status.as_u16() {
-            403 | 404 if is_doubted => errors::unavailable(error.message),
+            403 | 404 if is_doubted && removers.is_empty() => errors::unavailable(error.message),
             _ => error,
         })?;
         server.replicas().save_copies(&[joined.0.to_json().into()]).await?;
     }
+    server.users()?.note_unseen_removal(&draft.sender, &room_id, false).await?;
     require_second_disk(&server, &room_id, &draft.sender)?;
     Ok(basis_of(&server, &room_id))
 }
