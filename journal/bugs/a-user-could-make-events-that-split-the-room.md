@@ -40,9 +40,17 @@ It still [lifted a concurrent ban](unasked-events-lifted-bans.md), until it was 
 
 **Cost.** A kick that nobody has asked for, also for joins from before the upgrade. Its user has read the room until then, and what it has sent stays rejected here.
 
-**Still open.**
+## A member's user
 
-- A room whose highest user is not ours: `power-levels-that-synapse-redacts-split-no-room`. Or is a member's: `member-sends-redacted-power-levels-again`.
+A member did not send the levels again. It now makes the same choice as a resident, in `author/redacted_levels/choice.rs`, and the timestamp travels in the draft's `Condition::Backdated`.
+It looks its own records up when the timeline of a room with redactions moves, and asks nobody unless the levels are a target. It sends no kicks, since it never sees rejected events.
+The scenario is `member-sends-redacted-power-levels-again`.
+
+## What stays
+
+These are [stated limits](../redacted-power-levels.md).
+
+- A room whose highest user is not ours: `power-levels-that-synapse-redacts-split-no-room`.
 - A public room: `invite-under-redacted-power-levels-splits-no-public-room`. The kick cannot cite a join that is rejected here, so any merge on Synapse would apply that join after it.
 - A change of the levels that comes before ours: `edit-of-redacted-notification-levels-during-an-outage-splits-no-room`. All of Synapse's later events cite it, and no event of ours can be allowed on both sides and replace it there.
 

@@ -7,7 +7,7 @@ from lib.clients import MEMBER, homeserver
 from lib.federation import BUSY, HONEST, escape, patiently
 from lib.members import Links
 from lib.outside import ACL, person, restricted_to, synapse
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit, within
 
 LAZY = {"room": {"state": {"lazy_load_members": True}}}
 REFUSED = (400, 403)
@@ -291,6 +291,7 @@ def power_levels_that_synapse_redacts_are_sent_again():
     invite_under_redacted_levels(awaits_new_levels=True)
 
 
+@stated_limit
 def invite_under_redacted_power_levels_splits_no_public_room():
     """Like the next, in a public room."""
     invite_under_redacted_levels(is_down=not CONTROL, preset="public_chat")
@@ -309,6 +310,7 @@ def invite_right_after_redacted_power_levels_splits_no_room():
     invite_under_redacted_levels()
 
 
+@stated_limit
 def power_levels_that_synapse_redacts_split_no_room():
     """The same if no user of A's has as high a level, and the invite comes five seconds later."""
     invite_under_redacted_levels(is_outranked=True)

@@ -11,6 +11,7 @@ from lib.scenarios import (
     require,
     run,
     set_up,
+    stated_limit,
     throughout,
     within,
 )
@@ -68,6 +69,7 @@ def our_edit_of_redacted_notification_levels_splits_no_room():
     sam.await_event(room, mod.say(room), 40)
 
 
+@stated_limit
 def edit_of_redacted_notification_levels_during_an_outage_splits_no_room():
     """While A is down, a moderator on Synapse redacts the power levels, and then changes them. In the control it redacts a message."""
     with set_up():
@@ -83,6 +85,7 @@ def edit_of_redacted_notification_levels_during_an_outage_splits_no_room():
     ada.await_event(room, last, 20)
 
 
+@must_hold
 def member_sends_redacted_power_levels_again():
     """In a room of version 10, the highest user is a member's. A moderator on Synapse redacts the power levels. In the control that
     user is a resident's."""
@@ -99,6 +102,11 @@ def member_sends_redacted_power_levels_again():
         mia.await_event(room, sam.redact(room, event))
     require(within(20, lambda: sam.ask_in(room, "GET", f"state/{LEVELS}/", format="event").json["event_id"] != event),
             "Synapse keeps the redacted power levels")
+    restored = sam.ok_in(room, "GET", f"state/{LEVELS}/", format="event")
+    require(restored["content"] == levels and restored["origin_server_ts"] == wes.ok_in(room, "GET", f"event/{escape(event)}")["origin_server_ts"],
+            f"the new power levels are {restored}")
+    sam.await_event(room, mia.say(room)), mia.await_event(room, sam.say(room))
+    require(mia.ok_in(room, "GET", f"state/{LEVELS}/", format="event")["event_id"] == restored["event_id"], "the member has other power levels")
 
 
 @must_hold

@@ -8,7 +8,7 @@ pub(crate) mod old_parents;
 mod overtaken;
 mod plan_erasure;
 mod plans;
-mod redacted_levels;
+pub(crate) mod redacted_levels;
 pub(crate) mod retries;
 mod signer;
 

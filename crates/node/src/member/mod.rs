@@ -45,6 +45,7 @@ mod quiet;
 mod quorum;
 mod reach;
 mod reading;
+mod redacted_levels;
 mod redactions;
 mod relay;
 mod removal;
@@ -789,6 +790,7 @@ impl Member {
                 () = blanks::keep_fetching(&member) => {}
                 () = owed::keep_watch(&member) => {}
                 () = parents::keep_confirming(&member) => {}
+                () = redacted_levels::keep_restoring(&member) => {}
                 () = second_look::keep_looking(&member) => {}
                 () = spare_copies::keep_copying(&member) => {}
             }

@@ -39,6 +39,14 @@ pub(crate) fn exist(records: &mut Database, room_id: &str) -> io::Result<bool> {
     Ok(!rows(records, room_id)?.is_empty())
 }
 
+/// Whether one of them names an event, whichever server that must be from.
+pub(crate) fn is_targeted(records: &mut Database, room_id: &str, id: &EventId) -> io::Result<bool> {
+    let (first, mut is_found) = (key(room_id, id, ANY_ORIGIN), false);
+    let end = [&first[..], &[u8::MAX]].concat();
+    records.each_in(MEMBER_ERASURES, &first[..]..&end[..], |_, _| is_found = true)?;
+    Ok(is_found)
+}
+
 /// Whether one of them erases an event.
 pub(crate) fn cover(records: &mut Database, event: &Pdu) -> io::Result<bool> {
     Ok(!is_kept_whole(event) && redaction_of(records, event)?.is_some())

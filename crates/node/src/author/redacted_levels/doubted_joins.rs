@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::Position;
 
-use super::{LEVELS, backdated, highest_own_user, is_redacted};
+use super::{LEVELS, is_redacted, joined_users};
 use crate::rooms::{Levels, membership_of};
 use crate::{Condition, Draft, JobError, LiveRoom};
 
@@ -45,7 +45,7 @@ fn first_kick(room: &mut LiveRoom, levels: &Pdu) -> Result<Option<Pdu>, JobError
     if doubted.is_empty() || doubted.len() > MAX_DOUBTED {
         return Ok(None);
     }
-    let Some(sender) = highest_own_user(room, levels)? else { return Ok(None) };
+    let Some(sender) = joined_users(room)?.highest_of_ours(levels) else { return Ok(None) };
     let (mut joins, mut banned) = (HashMap::new(), BTreeSet::new());
     for id in doubted {
         let event = room.held(&id)?;
@@ -79,8 +79,8 @@ fn first_kick(room: &mut LiveRoom, levels: &Pdu) -> Result<Option<Pdu>, JobError
         event_type: MEMBER.into(),
         state_key: Some(user),
         content: KICK.into(),
-        condition: Condition::InPlaceOf(entry),
+        // Applied after a concurrent ban of equal power, it would be an unban.
+        condition: Condition::Backdated { in_place_of: entry, ts: create.origin_server_ts() },
     };
-    // Applied after a concurrent ban of equal power, it would be an unban.
-    backdated(room, kick, &create).map(Some)
+    room.present().draft(kick).map(Some)
 }

@@ -32,6 +32,14 @@ pub enum Condition {
     PowerToRedact,
     /// A state event that was chosen in view of this entry under its key, and must replace no other.
     InPlaceOf(Option<EventId>),
+    /// The same with an earlier timestamp, so that state resolution applies it before concurrent events of equal power.
+    /// It is made even if the entry is equal.
+    Backdated {
+        /// The entry under its key.
+        in_place_of: Option<EventId>,
+        /// Its `origin_server_ts`.
+        ts: i64,
+    },
     /// A ban that is sent again, and that cites the first one.
     Renews {
         /// The first ban.
@@ -93,7 +101,9 @@ impl Condition {
             (Self::PowerToRedact, _) if levels.reach(event.sender()) == Reach::Anybody => {
                 return Ok(());
             }
-            (Self::InPlaceOf(id), _) => return require_replacing(id),
+            (Self::InPlaceOf(id) | Self::Backdated { in_place_of: id, .. }, _) => {
+                return require_replacing(id);
+            }
             (Self::Renews { ban, .. }, _) => return require_replacing(Some(ban)),
             (Self::WhileJoined | Self::Kick, _) => format!("{target} is not in the room"),
             (Self::Unban, _) => format!("{target} is not banned"),

@@ -40,7 +40,7 @@ impl From<Unwanted> for JobError {
 impl Draft {
     /// The event of this moment on parents whose greatest depth is given, without its `auth_events`.
     pub fn on(self, room_id: &str, prev_events: Vec<EventId>, depth: Option<u64>) -> Template {
-        let Self { sender, event_type, state_key, content, .. } = self;
+        let Self { sender, event_type, state_key, content, condition } = self;
         Template {
             room_id: room_id.into(),
             sender,
@@ -50,7 +50,10 @@ impl Draft {
             prev_events,
             auth_events: Vec::new(),
             depth: depth.map_or(0, |it| MAX_DEPTH.min(it + 1)),
-            origin_server_ts: now_ms(),
+            origin_server_ts: match condition {
+                Condition::Backdated { ts, .. } => ts,
+                _ => now_ms(),
+            },
         }
     }
 
@@ -58,6 +61,7 @@ impl Draft {
     pub(crate) fn is_met_by(&self, event: &Pdu) -> bool {
         (event.sender(), event.event_type(), event.state_key())
             == (&*self.sender, &*self.event_type, self.state_key.as_deref())
+            && !matches!(self.condition, Condition::Backdated { .. })
             && json::canonical(self.content.as_bytes()).is_ok_and(|it| it == event.content())
     }
 
@@ -110,7 +114,7 @@ impl Present<'_> {
                     return Err(JobError::Outdated);
                 }
             }
-            Condition::InPlaceOf(_) => {
+            Condition::InPlaceOf(_) | Condition::Backdated { .. } => {
                 let entry =
                     self.entry_in_force(event.event_type(), event.state_key().unwrap_or_default())?;
                 condition.require(
