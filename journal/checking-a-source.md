@@ -20,12 +20,14 @@ and `room/src/room/assuming/` applies the authorisation rules and decides on mer
 | Check only our own users' entries | The behaviour before. `source-cannot-forge-a-third-server-s-power-levels` fails. |
 | Leave out every entry whose signature does not verify, but for own memberships | A prototype. It **lifted an honest ban** whose server was down before we had its key, and stayed split from Synapse after that server was back. |
 | Require a signature exactly if any key of that server is known | A second prototype, which keeps that ban. By reading, it still lifts one that is signed with a new key while its server is silent. |
-| The same, but wait if a known server is silent about an unknown key | It keeps both bans. But anybody may invite, so a plain member could stop every crossing with one invite under a key that it shows only to Synapse. We saw that on paper. |
-| Wait only for a restriction, and leave any other such entry out | **Chosen.** Only a server with power can make us wait, and such a server can already stop our sends. |
+| The same, but wait if a known server is silent about the key of a restriction | Our first version. A model that tested it had a moderator's Synapse join and ban within the gap, and then be set up anew. We learnt its new key, took the ban for forged, and **lifted it**. A dropped invite likewise voided the invitee's join and its bans. |
+| Require a signature if the sender's membership from before the gap verifies, and never for an invite | **Chosen.** That shows a server which has kept its keys, and needs no record of when a key was learnt. An honest entry is left out only if its server has taken a key and lost it within one gap. |
+
+We wait only for a restriction. Only a server with power can send one, and such a server can already stop our sends. Otherwise a plain member could stop every crossing with a key that it shows only to Synapse.
 
 A search for a key does not say whether the server denied it or was not reached, so the check asks that server once more for what it publishes.
 
-Own memberships stay unchecked. They are nearly all of a large state, and their servers are the ones that vanish. A source can therefore still make a third server's user leave:
+Own memberships and invites stay unchecked. They are nearly all of a large state, and their servers are the ones that vanish. A source can therefore still make a third server's user leave:
 `source-forges-no-leave-of-a-third-server-s-user` is a stated limit.
 
 ## Options for the rules
@@ -33,11 +35,14 @@ Own memberships stay unchecked. They are nearly all of a large state, and their 
 The first prototype took an entry unjudged if one of its `auth_events` was missing, so a ban escaped by citing an event that nobody has. The second took every redacted copy
 unjudged, which a source can make of its own events. Now an absent auth event counts as not cited, and only a redacted membership that the rules need whole is exempt.
 
+Our first version judged by the whole copy of the cited power levels. Where those had been redacted within the gap, it dropped Synapse's later levels and a ban, and our next message never arrived.
+A crossing is the cure for [that split](redacted-power-levels.md), so an entry may now pass under either copy.
+
 The prototypes dropped a rejected entry. A state without power levels lets everybody set state, so our present entry takes its place instead, as for a forgery.
 
 Passing the rules proves little, since an event chooses its own `auth_events`. Power levels that cite no earlier ones pass, and so does a ban that cites those. Only state resolution
 catches that, so our forward extremities stay and are merged. Every such merge can reset state, for instance by lifting the ban of a moderator who was demoted within the gap. So we merge only on a sign
-that no later event explains. A prototype merged for any new entry that cites older power levels. We exempt a user's own membership, since every join through a lagging server does that.
+that no later event explains. A prototype merged for any new entry that cites older power levels. We exempt a user's own membership, since every join through a lagging server does that. We also exempt a dropped membership of another server's user, which an honest Synapse lacks if its key was lost before it came.
 
 ## Gaps without end
 

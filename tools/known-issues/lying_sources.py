@@ -153,14 +153,53 @@ def ban_under_a_new_key_of_a_silent_server_is_not_lifted():
 
 
 @must_hold
-def invite_under_a_withheld_key_stops_no_crossing():
-    """Anybody may invite. The third server does so under a key that it never shows to A. In the control it uses its known key."""
+def entries_under_a_withheld_key_stop_no_crossing():
+    """The third server invites a user and sets the topic, under a key that it never shows to A. The invite must count, since others build on it.
+    In the control it uses its known key."""
     offer = Offer()
     third = offer.third
     if not CONTROL:
         third.key_id, third.key, third.shown = "ed25519:new", new_key(), None
-    offer.add(third, MEMBER, TROLL, {"membership": "invite"}, [*offer.auth_of(third.user), offer.state["m.room.join_rules", ""]])
-    offer.cross()
+    invite = offer.add(third, MEMBER, TROLL, {"membership": "invite"}, [*offer.auth_of(third.user), offer.state["m.room.join_rules", ""]])
+    offer.add(third, "m.room.topic", "", {"topic": "new"}, offer.auth_of(third.user))
+    require(invite in offer.cross().values(), "the invite is left out")
+
+
+@must_hold
+def ban_by_a_server_that_has_lost_its_key_survives_a_crossing():
+    """Within the gap a server joins, is made a moderator, bans a troll, and is set up anew with another key. In the control it keeps its key."""
+    offer, late = Offer(), Hostile()
+    levels = offer.add(offer.source, LEVELS, "", {"users": {offer.source.user: 100, offer.third.user: 50, late.user: 50}}, offer.auth)
+    join = offer.add(late, MEMBER, late.user, {"membership": "join"}, [levels, offer.state["m.room.join_rules", ""]])
+    ban = offer.add(late, MEMBER, TROLL, {"membership": "ban"}, [levels, join])
+    if not CONTROL:
+        late.key_id, late.shown = "ed25519:new", new_key()
+    require(ban in offer.cross().values(), "the ban is left out")
+
+
+@must_hold
+def edit_of_redacted_levels_survives_a_crossing():
+    """The source's user edits the power levels as Synapse lets it once they are redacted, and drops a notification level above its own.
+    In the control it keeps that level."""
+    offer = Offer()
+    content = {"users": {offer.source.user: 100}, "notifications": {"room": 200}}
+    offer.state[LEVELS, ""] = offer.server.send(offer.room, LEVELS, content, state_key="")
+    offer.auth = offer.auth_of(offer.source.user)
+    edit = offer.add(offer.source, LEVELS, "", content if CONTROL else {"users": content["users"]}, offer.auth)
+    require(offer.cross()[LEVELS, ""] == edit, "the new power levels are left out")
+
+
+@must_hold
+def source_that_lacks_a_stranger_s_join_causes_no_merge():
+    """The source lacks a fourth server's join, as Synapse does if that key is lost. Within the gap the moderator bans a troll and is demoted,
+    so a merge would lift that ban. In the control it has the join."""
+    offer = Offer()
+    moderator, gone = offer.third, Hostile()
+    offer.state[MEMBER, gone.user] = gone.become_member(offer.server, offer.room)[0]
+    ban = offer.add(moderator, MEMBER, TROLL, {"membership": "ban"}, offer.auth_of(moderator.user))
+    offer.add(offer.source, LEVELS, "", {"users": {offer.source.user: 100}}, offer.auth)
+    CONTROL or offer.state.pop((MEMBER, gone.user))
+    require(ban in offer.cross().values(), "the ban is lifted")
 
 
 @stated_limit
@@ -269,6 +308,8 @@ def endless_gaps_silence_nobody():
 
 run([source_removes_no_higher_user, source_forges_no_ban, source_bans_no_creator_on_an_absent_auth_event,
      source_gains_no_power_by_citing_no_power_levels, source_puts_no_older_topic_back, source_forges_no_ban_under_a_key_that_it_has_made_up,
-     ban_under_a_new_key_of_a_silent_server_is_not_lifted, invite_under_a_withheld_key_stops_no_crossing,
+     ban_under_a_new_key_of_a_silent_server_is_not_lifted, entries_under_a_withheld_key_stop_no_crossing,
+     ban_by_a_server_that_has_lost_its_key_survives_a_crossing, edit_of_redacted_levels_survives_a_crossing,
+     source_that_lacks_a_stranger_s_join_causes_no_merge,
      source_forges_no_leave_of_a_third_server_s_user, plain_member_chooses_no_state,
      ban_by_a_server_that_is_down_survives_a_crossing, plain_member_misleads_no_source_into_a_removal, endless_gaps_silence_nobody], seconds=240)

@@ -1,21 +1,21 @@
 //! Which events a *source* is believed about. That is a server whose state the operator takes after a gap.
 //!
 //! A source is named because history cannot be checked, and lost keys are one cause of that. So an event
-//! that it offers needs a good signature only if its server's keys can be known.
+//! that it offers needs a good signature only if its server is known to have kept its keys.
 
 /// An event that a source has offered with a state, and that the room lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Offered {
     /// No state event. It is shown to nobody until its signature has been checked.
     Message,
-    /// Another server's user has set its own membership. Small servers often lose their keys, and a state
-    /// can have a great many such entries.
-    OwnMembership,
+    /// Another server's user has set its own membership, or has invited somebody. Small servers often lose
+    /// their keys, a state can have a great many such entries, and other users' events rest on them.
+    Admission,
     /// A state event in the name of one of our users.
     OurEntry,
     /// A ban, a kick, an unban, an ACL, a join rule or power levels. It takes power to send one.
     Restriction,
-    /// Any other state event. A plain member can send some, such as invites.
+    /// Any other state event.
     Entry,
 }
 
@@ -24,13 +24,14 @@ pub enum Offered {
 pub enum Signature {
     /// It holds.
     Good,
-    /// It is absent, or fails under the keys that its server publishes.
+    /// There is none.
+    Absent,
+    /// It cannot be checked, and nor can a membership of its sender from before the gap. The key may be lost.
+    Untraceable,
+    /// Such a membership can be checked, and this fails under the keys that the server publishes.
     Bad,
-    /// It names a key that is unknown here, and its server does not answer.
-    Unanswered {
-        /// Whether any other key of that server is known.
-        is_server_known: bool,
-    },
+    /// Such a membership can be checked. This names an unknown key, and the server does not answer.
+    Unanswered,
 }
 
 /// What becomes of an offered event.
@@ -47,18 +48,18 @@ pub enum Belief {
 impl Offered {
     /// Whether its signature matters. Otherwise it is believed, and no key is sought.
     pub fn needs_signature(self) -> bool {
-        matches!(self, Self::OurEntry | Self::Restriction | Self::Entry)
+        !matches!(self, Self::Message | Self::Admission)
     }
 
     /// Decides on it, for a room that has a present of its own. Any other has nothing to hold against the source.
     pub fn belief(self, signature: Signature) -> Belief {
         match (self, signature) {
-            (Self::Message | Self::OwnMembership, _) | (_, Signature::Good) => Belief::Believed,
-            (Self::OurEntry, _) | (_, Signature::Bad) => Belief::Forged,
-            (_, Signature::Unanswered { is_server_known: false }) => Belief::Believed,
-            (Self::Restriction, Signature::Unanswered { .. }) => Belief::Undecided,
-            // Otherwise a plain member could keep the gap from being crossed.
-            (Self::Entry, Signature::Unanswered { .. }) => Belief::Forged,
+            (Self::Message | Self::Admission, _) | (_, Signature::Good) => Belief::Believed,
+            (Self::OurEntry, _) | (_, Signature::Absent | Signature::Bad) => Belief::Forged,
+            (_, Signature::Untraceable) => Belief::Believed,
+            (Self::Restriction, Signature::Unanswered) => Belief::Undecided,
+            // Where anybody may set state, a plain member could otherwise keep the gap from being crossed.
+            (Self::Entry, Signature::Unanswered) => Belief::Forged,
         }
     }
 }
@@ -66,22 +67,21 @@ impl Offered {
 #[cfg(test)]
 mod tests {
     use super::Belief::*;
+    use super::Signature::*;
     use super::*;
 
     #[test]
-    fn an_entry_needs_a_good_signature_exactly_if_a_key_of_its_server_is_known() {
-        let [known, unknown] =
-            [true, false].map(|is_server_known| Signature::Unanswered { is_server_known });
+    fn an_entry_needs_a_good_signature_if_its_server_has_kept_its_keys() {
         for (offered, expected) in [
-            (Offered::Message, [Believed, Believed, Believed, Believed]),
-            (Offered::OwnMembership, [Believed, Believed, Believed, Believed]),
-            (Offered::OurEntry, [Believed, Forged, Forged, Forged]),
-            (Offered::Restriction, [Believed, Forged, Undecided, Believed]),
-            (Offered::Entry, [Believed, Forged, Forged, Believed]),
+            (Offered::Message, [Believed; 5]),
+            (Offered::Admission, [Believed; 5]),
+            (Offered::OurEntry, [Believed, Forged, Forged, Forged, Forged]),
+            (Offered::Restriction, [Believed, Forged, Believed, Forged, Undecided]),
+            (Offered::Entry, [Believed, Forged, Believed, Forged, Forged]),
         ] {
-            let signatures = [Signature::Good, Signature::Bad, known, unknown];
+            let signatures = [Good, Absent, Untraceable, Bad, Unanswered];
             assert_eq!(signatures.map(|it| offered.belief(it)), expected, "{offered:?}");
-            assert_eq!(offered.needs_signature(), expected != [Believed; 4], "{offered:?}");
+            assert_eq!(offered.needs_signature(), expected != [Believed; 5], "{offered:?}");
         }
     }
 }

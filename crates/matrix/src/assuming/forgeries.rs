@@ -7,13 +7,14 @@ use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_federation::ClientError;
 use roomstate_node::keys::Unverified;
 use roomstate_node::rooms::restricts;
-use roomstate_node::{LiveRoom, Priority};
+use roomstate_node::{JobError, LiveRoom, MEMBER, Priority};
 use roomstate_protocol::sources::{Belief, Offered, Signature};
 use roomstate_room::assumed::Unchecked;
 
 use crate::RemoteHistory;
 use crate::remote_state::fetch_state;
 
+const THIRD_PARTY_INVITE: &str = "m.room.third_party_invite";
 /// A server that has vanished takes a time-out, so several are asked at once.
 const MAX_CHECKED_AT_ONCE: usize = 16;
 
@@ -55,7 +56,7 @@ pub(super) async fn forged_among(
         return Ok(BTreeSet::new());
     }
     let judge = |event: Pdu| async move {
-        match kind_of(&event, name).belief(signature_of(source, &event).await) {
+        match kind_of(&event, name).belief(signature_of(source, &event).await?) {
             Belief::Believed => Ok(None),
             Belief::Forged => Ok(Some(event.id())),
             Belief::Undecided => Err(ClientError::Unreachable(format!(
@@ -74,29 +75,35 @@ fn kind_of(event: &Pdu, own_name: &str) -> Offered {
     match event.state_key() {
         None => Offered::Message,
         Some(_) if event.origin() == own_name => Offered::OurEntry,
-        Some(key) if event.event_type() == "m.room.member" && key == event.sender() => {
-            Offered::OwnMembership
-        }
         Some(_) if restricts(event) => Offered::Restriction,
+        Some(_) if [MEMBER, THIRD_PARTY_INVITE].contains(&event.event_type()) => Offered::Admission,
         Some(_) => Offered::Entry,
     }
 }
 
-async fn signature_of(source: RemoteHistory<'_>, event: &Pdu) -> Signature {
-    let keys = source.room.keys();
-    let server = match keys.verify_seeking(event, None).await {
-        Ok(_) => return Signature::Good,
-        Err(Unverified::Bad(_)) => return Signature::Bad,
-        Err(
-            Unverified::Lacking(key) | Unverified::NoNotary(key) | Unverified::NotNotarised(key),
-        ) => key.server,
+async fn signature_of(source: RemoteHistory<'_>, event: &Pdu) -> Result<Signature, JobError> {
+    let (keys, server) = (source.room.keys(), event.origin());
+    if event.signatures().all(|it| it.server != server) {
+        return Ok(Signature::Absent);
+    } else if keys.verify_seeking(event, None).await.is_ok() {
+        return Ok(Signature::Good);
+    }
+    let sender = event.sender().to_owned();
+    let look = move |room: &mut LiveRoom| {
+        let state = room.present().state()?;
+        room.get(state, MEMBER, &sender).map(|id| room.held(&id)).transpose()
     };
+    let earlier = source.room.run(Priority::Bulk, look).await?.filter(|it| it.origin() == server);
+    if earlier.is_none_or(|it| keys.verify(&it).is_err()) {
+        return Ok(Signature::Untraceable);
+    }
     // A search for a key does not say whether its server has denied it, or has not been reached.
-    let Some(document) = source.matrix.rooms.context().keys.keyring().published_by(&server).await
-    else {
-        return Signature::Unanswered { is_server_known: keys.event_keys().knows(&server) };
+    let keyring = source.matrix.rooms.context().keys.keyring();
+    let Some(document) = keyring.published_by(server).await else {
+        let is_bad = matches!(keys.verify(event), Err(Unverified::Bad(_)));
+        return Ok(if is_bad { Signature::Bad } else { Signature::Unanswered });
     };
     let mut published = Keys::default();
-    document.keys_for(event).for_each(|it| _ = published.insert(&server, &it.id, it.key));
-    event.verify_signer(&server, &published).map_or(Signature::Bad, |()| Signature::Good)
+    document.keys_for(event).for_each(|it| _ = published.insert(server, &it.id, it.key));
+    Ok(event.verify_signer(server, &published).map_or(Signature::Bad, |()| Signature::Good))
 }

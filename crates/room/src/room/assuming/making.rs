@@ -13,13 +13,14 @@ use crate::assumed::on_trust::OnTrust;
 use crate::assumed::{Assumption, Flaw, Origin, Source, Standing, Unchecked};
 use crate::entry::{self, Entry};
 use crate::room::waiting::MOST_NAMED;
-use crate::{Log, Position, Room, RoomError};
+use crate::{Log, Position, Room, RoomError, check_with};
 
 /// An event has at most 255 edges of a kind.
 const MAX_STAND_INS: usize = 200;
 /// No event that the rules accept cites more.
 const MAX_AUTH_EDGES: usize = 15;
 const MEMBER: &str = "m.room.member";
+const POWER_LEVELS: &str = "m.room.power_levels";
 
 /// The events that an assumption needs, and that have no position.
 #[derive(Default)]
@@ -89,9 +90,8 @@ impl<L: Log> Room<L> {
         let mut prev = Events::new();
         for &(id, is_vouched_for) in &needed.outliers {
             let outlier = self.copy_among(&id, copies)?.ok_or(RoomError::Unresolved(id))?;
-            // Redaction strips what lets a third party's invite, or a restricted join, pass the rules.
-            let is_beyond_judging = outlier.is_too_redacted() && outlier.event_type() == MEMBER;
-            let is_vouched_for = is_vouched_for && (own.is_none() || is_beyond_judging);
+            let is_vouched_for =
+                is_vouched_for && (own.is_none() || self.turns_on_redaction(&outlier)?);
             let taking =
                 Taking { trusted: Trusted::Outlier, origin, prev, before: None, is_vouched_for };
             prev = Events::from_slice(&[self.take_on_trust(&outlier, taking)?]);
@@ -137,6 +137,25 @@ impl<L: Log> Room<L> {
         let taking = Taking { trusted: Trusted::Copy, origin, prev, before, is_vouched_for: false };
         self.take_on_trust(event, taking)?;
         self.wake(event.id()).map(|()| Standing::InForce)
+    }
+
+    /// Whether a redaction may be why the source has accepted an event that the rules reject here. Nothing
+    /// shows what was redacted within a gap.
+    fn turns_on_redaction(&mut self, event: &Pdu) -> Result<bool, RoomError> {
+        // Redaction strips what lets a third party's invite, or a restricted join, pass the rules.
+        if event.is_too_redacted() && event.event_type() == MEMBER {
+            return Ok(true);
+        }
+        // Only invites and power levels can pass under redacted power levels alone.
+        if !event.needs_whole() || matches!(self.check_against_auth_events(event), Some(Ok(()))) {
+            return Ok(false);
+        }
+        let mut cited = Vec::new();
+        for auth_event in self.auth_edges(event, true) {
+            let it = self.event_at(Position::of(auth_event))?;
+            cited.push(if it.event_type() == POWER_LEVELS { it.redacted() } else { it });
+        }
+        Ok(check_with(event, &self.event_at(Position::FIRST)?, &cited).is_ok())
     }
 
     fn is_state_before(

@@ -1,5 +1,6 @@
 //! What an assumed state shows no sign of, although the room has it.
 
+use roomstate_event::is_user_of;
 use roomstate_resolve::{Event, History, Snapshot, StateId};
 use roomstate_rules::Key;
 
@@ -23,7 +24,10 @@ impl<L: Log> Room<L> {
     /// Whether `assumed` differs from the state after `head` in a way that no later events explain. It has
     /// dropped an entry, or put an older one back, or a user has acted in it under other power levels.
     /// Only a merge can tell whether that was state resolution or a lie.
-    pub fn is_set_back_by(&mut self, head: Position, assumed: StateId) -> bool {
+    ///
+    /// It does not count if a user of another server than `own` loses its join, leave or invite. A Synapse lacks
+    /// those whose keys were lost before it came, and a needless merge can lift a ban.
+    pub fn is_set_back_by(&mut self, head: Position, assumed: StateId, own: &str) -> bool {
         let states = self.beside(head, assumed);
         let (history, mut is_set_back) = (&self.dag.history, false);
         let levels = history.get(states[0], Key::POWER_LEVELS);
@@ -34,9 +38,10 @@ impl<L: Log> Room<L> {
                 && levels.is_some_and(|it| !may_follow(history, Key::POWER_LEVELS, cited, it))
         };
         history.visit_differing_entries(states, |key, [ours, theirs]| {
-            is_set_back |= theirs.is_none_or(|theirs| {
-                may_follow(history, key, ours, theirs) || evades_levels(key, theirs)
-            });
+            let (event_type, user) = history.names().name(key);
+            let is_guarded = event_type != "m.room.member" || is_user_of(own, user);
+            is_set_back |= is_guarded && theirs.is_none_or(|it| may_follow(history, key, ours, it))
+                || theirs.is_some_and(|it| evades_levels(key, it));
         });
         is_set_back
     }

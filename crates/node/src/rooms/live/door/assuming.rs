@@ -28,9 +28,10 @@ impl LiveRoom {
     ) -> Result<Standing, JobError> {
         let is_named = matches!(assumption.origin.source, Source::Named(_));
         let own = if is_named { self.own_state()? } else { None };
+        let name = self.context.settings.name.clone();
         let is_spared = |room: &mut Room<Database>, head, assumed| {
             room.has_restriction_unknown_to(head, assumed)
-                || own.is_some() && room.is_set_back_by(head, assumed)
+                || own.is_some() && room.is_set_back_by(head, assumed, &name)
         };
         self.assume(|room| room.assume_state_sparing(assumption, copies, own, is_spared))
     }
