@@ -42,7 +42,10 @@ The prototypes dropped a rejected entry. A state without power levels lets every
 
 Passing the rules proves little, since an event chooses its own `auth_events`. Power levels that cite no earlier ones pass, and so does a ban that cites those. Only state resolution
 catches that, so our forward extremities stay and are merged. Every such merge can reset state, for instance by lifting the ban of a moderator who was demoted within the gap. So we merge only on a sign
-that no later event explains. A prototype merged for any new entry that cites older power levels. We exempt a user's own membership, since every join through a lagging server does that. We also exempt a dropped membership of another server's user, which an honest Synapse lacks if its key was lost before it came.
+that no later event explains. A prototype merged for any new entry that cites older power levels. We exempt a user's own membership, since every join through a lagging server does that.
+
+Our first version also merged for any dropped entry. But an honest Synapse lacks the entries whose keys were lost before it came, which is usual in old rooms. Our next message then lifted a ban on that Synapse.
+So only restrictions and our own users' entries count. Keeping the others without a merge was rejected on paper: witnesses that follow one source would no longer agree.
 
 ## Gaps without end
 

@@ -190,15 +190,19 @@ def edit_of_redacted_levels_survives_a_crossing():
 
 
 @must_hold
-def source_that_lacks_a_stranger_s_join_causes_no_merge():
-    """The source lacks a fourth server's join, as Synapse does if that key is lost. Within the gap the moderator bans a troll and is demoted,
-    so a merge would lift that ban. In the control it has the join."""
+def source_that_lacks_a_stranger_s_entries_causes_no_merge():
+    """The source lacks a fourth server's join and topic, as Synapse does if that key is lost. Within the gap the moderator bans a troll and is demoted,
+    so a merge would lift that ban. In the control it has them."""
     offer = Offer()
     moderator, gone = offer.third, Hostile()
-    offer.state[MEMBER, gone.user] = gone.become_member(offer.server, offer.room)[0]
+    with set_up():
+        offer.state[LEVELS, ""] = offer.server.send(offer.room, LEVELS, {"users": {offer.source.user: 100, moderator.user: 50, gone.user: 50}}, state_key="")
+        offer.auth, (join, auth) = offer.auth_of(offer.source.user), gone.become_member(offer.server, offer.room)
+        gone.push(offer.server, [topic := gone.event(offer.room, "m.room.topic", {"topic": "old"}, [join], auth, state_key="", depth=10)])
+        require(within(10, lambda: event_id(topic) in entries(offer.server, offer.room).values()), "the topic is not taken")
+    offer.state |= {(MEMBER, gone.user): join, ("m.room.topic", ""): event_id(topic)} if CONTROL else {}
     ban = offer.add(moderator, MEMBER, TROLL, {"membership": "ban"}, offer.auth_of(moderator.user))
     offer.add(offer.source, LEVELS, "", {"users": {offer.source.user: 100}}, offer.auth)
-    CONTROL or offer.state.pop((MEMBER, gone.user))
     require(ban in offer.cross().values(), "the ban is lifted")
 
 
@@ -310,6 +314,6 @@ run([source_removes_no_higher_user, source_forges_no_ban, source_bans_no_creator
      source_gains_no_power_by_citing_no_power_levels, source_puts_no_older_topic_back, source_forges_no_ban_under_a_key_that_it_has_made_up,
      ban_under_a_new_key_of_a_silent_server_is_not_lifted, entries_under_a_withheld_key_stop_no_crossing,
      ban_by_a_server_that_has_lost_its_key_survives_a_crossing, edit_of_redacted_levels_survives_a_crossing,
-     source_that_lacks_a_stranger_s_join_causes_no_merge,
+     source_that_lacks_a_stranger_s_entries_causes_no_merge,
      source_forges_no_leave_of_a_third_server_s_user, plain_member_chooses_no_state,
      ban_by_a_server_that_is_down_survives_a_crossing, plain_member_misleads_no_source_into_a_removal, endless_gaps_silence_nobody], seconds=240)

@@ -21,12 +21,12 @@ impl<L: Log> Room<L> {
         has_one
     }
 
-    /// Whether `assumed` differs from the state after `head` in a way that no later events explain. It has
-    /// dropped an entry, or put an older one back, or a user has acted in it under other power levels.
-    /// Only a merge can tell whether that was state resolution or a lie.
+    /// Whether `assumed` differs from the state after `head` in a way that no later events explain. It has dropped
+    /// an entry that a user of the `own` server has sent, or put an older one in its place, or somebody has acted
+    /// in it under other power levels. Only a merge can tell whether that was state resolution or a lie.
     ///
-    /// It does not count if a user of another server than `own` loses its join, leave or invite. A Synapse lacks
-    /// those whose keys were lost before it came, and a needless merge can lift a ban.
+    /// Other servers' entries do not count. An honest Synapse lacks those whose keys were lost before it came, and
+    /// a needless merge can lift a ban.
     pub fn is_set_back_by(&mut self, head: Position, assumed: StateId, own: &str) -> bool {
         let states = self.beside(head, assumed);
         let (history, mut is_set_back) = (&self.dag.history, false);
@@ -38,9 +38,8 @@ impl<L: Log> Room<L> {
                 && levels.is_some_and(|it| !may_follow(history, Key::POWER_LEVELS, cited, it))
         };
         history.visit_differing_entries(states, |key, [ours, theirs]| {
-            let (event_type, user) = history.names().name(key);
-            let is_guarded = event_type != "m.room.member" || is_user_of(own, user);
-            is_set_back |= is_guarded && theirs.is_none_or(|it| may_follow(history, key, ours, it))
+            let is_own = ours.is_some_and(|it| is_user_of(own, self.sender_at(Position::of(it))));
+            is_set_back |= is_own && theirs.is_none_or(|it| may_follow(history, key, ours, it))
                 || theirs.is_some_and(|it| evades_levels(key, it));
         });
         is_set_back
