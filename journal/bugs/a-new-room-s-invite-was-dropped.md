@@ -24,5 +24,14 @@ so a later one got a room that was in use, and the invited user read its history
 
 ## An invite whose answer was lost
 
-**Still open.** The invited server shows an invite once it has signed it. If its answer is lost, the room never has that invite, so a decline ends nothing there, and the next try invites the user again: `owed-invite-whose-answer-was-lost-stays-declined`.
-The second decline works. The invited server cannot tell that try from a new invite, and to drop a new one would be worse.
+The invited server shows an invite once it has signed it. If its answer was lost, the room never had that invite, so a decline ended nothing there, and the next try invited the user again.
+
+**Fix.** Each try brings the same event, which is kept as the plan of a transaction. Synapse passes over an invite that it has seen. A roomstate server takes a repeated invite for a new question,
+so the request says that it is retried. The decline of such an invite is then kept for a week, and the retries get 403, which ends them.
+
+**Not chosen.** Ending the invite when its user's server asks for the template of a leave. That request is likely to be lost for the same reason as the answer.
+
+**Test.** `owed-invite-whose-answer-was-lost-stays-declined`, `decline-outlasts-its-refusal-and-restarts` and `owed-invite-stays-declined-on-synapse`.
+
+**Cost.** A late invite has the parents and the date of its first try. If those would undo later changes, a new event is made, which a Synapse user who has declined sees once more.
+After a decline on Synapse the room lists that user as invited, as after any decline that reaches nobody.

@@ -4,8 +4,9 @@ import time
 
 from lib.clients import Person, homeserver, replicas
 from lib.federation import API, require_alike, start_all
-from lib.gaps import pause, resume
+from lib.gaps import Home, pause, resume
 from lib.members import Front, Links
+from lib.outside import person
 from lib.scenarios import (
     CONTROL,
     execute,
@@ -82,15 +83,15 @@ def slow_owed_invite_undoes_no_ban():
     throughout(15, lambda: require(ada.membership(room, bob) == "leave", "the late invite replaces the unban"))
 
 
+@must_hold
 def owed_invite_whose_answer_was_lost_stays_declined():
     """Bob's server gets the invites of a new room, and its answers are lost. Bob declines. In the control no answer is lost."""
     with set_up():
         links = Links()
         server, away = homeserver("A", links=links), homeserver("B", links=links)
-        front = Front(links, server, away)
+        lose_answers_to_invites(front := Front(links, server, away))
         start_all([server, away])
         ada, bob = Person(server, "ada"), Person(away, "bob")
-        front.meddle = lambda _, body, forward: not CONTROL and b"invite_room_state" in body and forward() and (502, b"")
         room = ada.create(preset="private_chat", invite=[bob.id])
         declines = lambda: room in bob.sync(500)["invite"] and bob.ask_in(room, "POST", "leave", {}).status == 200
         require(within(60, declines), "the invite does not come, or cannot be declined")
@@ -98,5 +99,48 @@ def owed_invite_whose_answer_was_lost_stays_declined():
     throughout(20, lambda: require(room not in bob.sync()["invite"], "the invite that Bob has declined comes again"))
 
 
-run([owed_decline_closes_no_later_invite, retried_kick_of_an_owed_invite_succeeds, slow_owed_invite_undoes_no_ban,
-     owed_invite_whose_answer_was_lost_stays_declined])
+def lose_answers_to_invites(front):
+    front.meddle = lambda _, body, forward: not CONTROL and b"invite_room_state" in body and forward() and (502, b"")
+
+
+@must_hold
+def decline_outlasts_its_refusal_and_restarts():
+    """The same, but Bob's server is out of reach for retries until the inviter has refused the decline for good, and both are restarted.
+    An invite that Ada then asks for must come."""
+    with set_up():
+        links = Links()
+        server, away = homeserver("A", links=links), homeserver("B", links=links)
+        lose_answers_to_invites(front := Front(links, server, away))
+        start_all([server, away])
+        ada, bob = Person(server, "ada"), Person(away, "bob")
+        room = ada.create(preset="private_chat", invite=[bob.id])
+        require(within(30, lambda: room in bob.sync(500)["invite"]), "the invite does not come")
+        front.meddle = lambda _, body, __: b"invite_room_state" in body and (502, b"")
+        bob.leave(room)
+        time.sleep(45)
+        server.kill(), away.kill()
+        front.meddle = lambda *_: None
+        start_all([server, away])
+    throughout(25, lambda: require(room not in bob.sync()["invite"], "the invite that Bob has declined comes again"))
+    ada.do(room, "invite", bob)
+    require(within(30, lambda: room in bob.sync(500)["invite"]), "a new invite does not come")
+
+
+@must_hold
+def owed_invite_stays_declined_on_synapse():
+    """Bob's server is a Synapse, which knows nothing of retries."""
+    with set_up():
+        links, home = Links(), Home().start()
+        server = homeserver("A", links=links)
+        lose_answers_to_invites(front := Front(links, server, home))
+        ada, bob = Person(server.start(), "ada"), person(home, "bob")
+        room = ada.create(preset="private_chat", invite=[bob.id])
+        membership = lambda: home.rows("select membership from local_current_membership where user_id = ?", bob.id)
+        require(within(30, lambda: membership() == [("invite",)]), "the invite does not come")
+        bob.leave(room)
+        front.meddle = lambda *_: None
+    throughout(20, lambda: require(membership() == [("leave",)], "the invite that Bob has declined comes again"))
+
+
+run([decline_outlasts_its_refusal_and_restarts, owed_invite_stays_declined_on_synapse, owed_decline_closes_no_later_invite,
+     retried_kick_of_an_owed_invite_succeeds, slow_owed_invite_undoes_no_ban, owed_invite_whose_answer_was_lost_stays_declined], seconds=180)

@@ -73,6 +73,9 @@ pub trait Host: Send + Sync + 'static {
     /// Sends an event, and returns once it is acknowledged.
     fn send(&self, room_id: RoomId, draft: Draft, txn_id: Option<String>) -> Outcome<EventId>;
 
+    /// Forgets the event that failed requests to [`send`](Self::send) have signed, since none will follow.
+    fn give_up_sending(&self, room_id: RoomId, draft: Draft, txn_id: String) -> Outcome<()>;
+
     /// Joins a room, through one of `via` unless this server is in it. It returns once the user
     /// can talk, or the server has been on its way to that for some time.
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis>;

@@ -26,7 +26,8 @@ pub async fn change_as_member(
         _ => draft,
     };
     if let Some(invited) = invited_server(&draft, matrix.name()).map(String::from) {
-        let countersign = |invite| countersign(matrix, member, &invited, invite);
+        let condition = draft.condition;
+        let countersign = |invite| countersign(matrix, member, &invited, (invite, condition));
         return member.send_countersigned(draft, planner, countersign).await;
     }
     let target = draft.state_key.clone().unwrap_or_default();
@@ -44,12 +45,12 @@ async fn countersign(
     matrix: &Matrix,
     member: &Member,
     invited: &str,
-    invite: Pdu,
+    (invite, condition): (Pdu, Condition),
 ) -> Result<Pdu, MatrixError> {
     let mut keys = Vec::from(PREVIEW.map(|event_type| (event_type, "")));
     keys.push((MEMBER, invite.sender()));
     let preview = member.entries(&keys).await?;
-    deliver(matrix, invited, &invite, &preview).await
+    deliver(matrix, invited, (&invite, condition), &preview).await
 }
 
 /// What the member's own state forbids may still be allowed: a resident can vouch for a join of a

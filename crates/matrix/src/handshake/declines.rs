@@ -3,10 +3,13 @@
 //!
 //! Such a leave comes late. It may replace only the memberships that its user has turned down, and a join from
 //! before it, which a lost disk has made this server forget.
+//!
+//! An inviter that has missed our answer to its invite has no invite to end, and may deliver it again by itself. The
+//! decline of such an invite is kept for the whole week, and is the answer to those retries.
 
 use std::collections::HashMap;
 
-use roomstate_event::{EventId, MAX_INPUT_BYTES, Pdu, RoomId, ServerName};
+use roomstate_event::{EventId, MAX_INPUT_BYTES, Pdu, RoomId, ServerName, server_of};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::copied;
 use roomstate_node::tables::OWED_DECLINES;
@@ -38,13 +41,17 @@ struct Decline {
     knew_no_join: bool,
     /// The inviter comes first.
     takers: Vec<ServerName>,
+    /// The inviters that retry.
+    #[serde(default)]
+    retrying: Vec<ServerName>,
     content: String,
     owed_since_ts: i64,
 }
 
-#[derive(PartialEq)]
 enum Progress {
     Owed,
+    /// No server takes it.
+    Refused,
     Over,
 }
 
@@ -63,7 +70,8 @@ pub(crate) async fn close_and_owe(
         held.as_ref().filter(|_| membership.as_deref() == Some("invite")).map(|it| it.id()),
     );
     ends.extend(matrix.joins.awaiting_history(room_id, user).await?.map(|it| it.0));
-    if ends.is_empty() || are_final(failures) && !invites.iter().any(Invite::is_young) {
+    let may_yet_be_made = |it: &Invite| it.is_young() || it.is_retried;
+    if ends.is_empty() || are_final(failures) && !invites.iter().any(may_yet_be_made) {
         return close_invites(matrix, room_id, user).await;
     }
     ends.extend(matrix.joins.unverified_of(room_id, user).await?);
@@ -74,6 +82,9 @@ pub(crate) async fn close_and_owe(
         deliveries: invites.iter().map(Invite::delivery).collect(),
         knew_no_join: membership.as_deref() != Some("join"),
         takers: failures.iter().map(|it| it.0.clone()).collect(),
+        retrying: (invites.iter().filter(|it| it.is_retried))
+            .filter_map(|it| server_of(&it.sender).map(Into::into))
+            .collect(),
         content: if content.len() <= MAX_CONTENT_BYTES { content } else { "{}" }.into(),
         owed_since_ts: now_ms(),
     };
@@ -94,6 +105,7 @@ pub async fn owe_leave(
         deliveries: Vec::new(),
         knew_no_join: true,
         takers,
+        retrying: Vec::new(),
         content: "{}".into(),
         owed_since_ts: now_ms(),
     };
@@ -137,10 +149,15 @@ async fn keep_offering(matrix: Matrix, decline: Decline) {
     let mut pause = *timers.invite_looks.start();
     while age() < timers.removal_notice {
         tokio::time::sleep(pause).await;
-        if matches!(decline.offer(&matrix).await, Ok(Progress::Over)) {
-            break;
-        }
-        pause = (age() / 4).clamp(*timers.invite_looks.start(), *timers.invite_looks.end());
+        pause = match decline.offer(&matrix).await {
+            Ok(Progress::Refused) if !decline.retrying.is_empty() => {
+                timers.removal_notice.saturating_sub(age())
+            }
+            Ok(Progress::Refused | Progress::Over) => break,
+            Ok(Progress::Owed) | Err(_) => {
+                (age() / 4).clamp(*timers.invite_looks.start(), *timers.invite_looks.end())
+            }
+        };
     }
     // Only the disk can fail here, and that stops the server.
     let _ = delete(&matrix, &decline).await;
@@ -183,7 +200,7 @@ impl Decline {
             }
         }
         let is_refused = is_settled && are_final(&residents.failures);
-        Ok(if is_refused { Progress::Over } else { Progress::Owed })
+        Ok(if is_refused { Progress::Refused } else { Progress::Owed })
     }
 
     /// The leave on a resident's template, if it may replace the membership that this cites.
@@ -316,6 +333,7 @@ mod tests {
             deliveries: Vec::new(),
             knew_no_join: true,
             takers: vec![if ts < 3 { "honest" } else { "junk" }.into()],
+            retrying: Vec::new(),
             content: "{}".into(),
             owed_since_ts: ts,
         }));

@@ -5,7 +5,7 @@
 //! |---|---|---|
 //! | shown | it has been signed | one of the rows below |
 //! | hidden | our view of its room has something after it, or else its sender disowns it, or our witnesses have seen it end | that changes, as a resolution can undo a kick |
-//! | forgotten | its user answers, its sender's server sends a removal that cites it, or its room is deleted | it is delivered again |
+//! | forgotten | its user answers, its sender's server sends a removal that cites it, or its room is deleted | it is delivered again, unless that is a retry which nobody has asked for |
 
 pub(super) mod notices;
 pub(super) mod sending;
@@ -48,6 +48,9 @@ struct InviteRequest {
     room_version: String,
     event: Raw,
     invite_room_state: Option<Vec<Raw>>,
+    /// The sender's server repeats this request by itself, so a repeat is no new question to the user.
+    #[serde(rename = "org.roomstate.retried", default, skip_serializing_if = "std::ops::Not::not")]
+    is_retried: bool,
 }
 
 #[derive(Deserialize)]
@@ -144,7 +147,7 @@ pub(super) async fn receive(
     request: Signed,
 ) -> Result<Json<Countersigned>, MatrixError> {
     let id: EventId = id.parse().map_err(MatrixError::invalid_param)?;
-    let InviteRequest { event, room_version, invite_room_state } = request.json()?;
+    let InviteRequest { event, room_version, invite_room_state, is_retried } = request.json()?;
     let version = RoomVersion::ALL.into_iter().find(|it| it.as_str() == room_version.as_str());
     let version = version.ok_or_else(|| {
         let message = "this server has only room versions 6 to 12";
@@ -187,14 +190,20 @@ pub(super) async fn receive(
     {
         return Err(MatrixError::forbidden("the room's ACL denies your server"));
     }
+    let room_id = RoomId::from(room_id);
+    if is_retried && has_declined(&matrix, (&room_id, user), &request.origin).await? {
+        return Err(MatrixError::forbidden("that user has declined this invite"));
+    }
+    let earlier =
+        matrix.invites.of(&room_id, user).into_iter().find(|it| is_retried && it.event_id == id);
     let signed = event.try_sign(matrix.signing_key()).map_err(MatrixError::bad_json)?;
     let invite = Invite {
-        room_id: room_id.into(),
+        room_id,
         room_version: version,
         user_id: user.into(),
         sender: event.sender().into(),
         event_id: id,
-        received_ts: now_ms(),
+        received_ts: earlier.map_or_else(now_ms, |it| it.received_ts),
         confirmed_ts: None,
         room_state: stripped(&invite_room_state),
         content: Some(event.content())
@@ -203,6 +212,7 @@ pub(super) async fn receive(
         address: request.sender().address,
         is_disowned: false,
         is_in_room: false,
+        is_retried,
     };
     keep_invite(&matrix, invite).await?;
     Ok(Json(Countersigned { event: Raw::from(&signed) }))
@@ -314,6 +324,25 @@ pub(crate) async fn close_answered(matrix: &Matrix, answer: &Pdu) -> Result<(), 
         drop_owed_declines(matrix, answer).await?;
     }
     forget(matrix, invites).await
+}
+
+/// Whether a user has declined the invite that a server goes on retrying.
+async fn has_declined(
+    matrix: &Matrix,
+    (room_id, user): (&RoomId, &str),
+    inviter: &ServerName,
+) -> Result<bool, MatrixError> {
+    #[derive(Deserialize)]
+    struct Declined {
+        room_id: RoomId,
+        user_id: String,
+        #[serde(default)]
+        retrying: Vec<ServerName>,
+    }
+    let declines = notices::rows::<Declined>(matrix, tables::OWED_DECLINES).await?;
+    Ok(declines
+        .iter()
+        .any(|it| it.room_id == *room_id && it.user_id == user && it.retrying.contains(inviter)))
 }
 
 /// A request to join may be answered by the very join that an owed decline is about to end.

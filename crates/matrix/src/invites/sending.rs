@@ -42,10 +42,10 @@ pub(crate) async fn invite(
     let (event, is_new, preview) = room.run(Priority::Live, make).await?;
     if !is_new {
         // That server may have lost it, or closed it after a decline that reached nobody.
-        return deliver(matrix, invited, &event, &preview).await.map(|_| event);
+        return deliver(matrix, invited, (&event, condition), &preview).await.map(|_| event);
     }
     let event = roomstate_node::policy::with_signature(room, event).await?;
-    let event = deliver(matrix, invited, &event, &preview).await?;
+    let event = deliver(matrix, invited, (&event, condition), &preview).await?;
     // The invited server has taken as long as it liked.
     if let Condition::InPlaceOf(expected) = condition {
         let user = event.state_key().unwrap_or_default().to_owned();
@@ -67,7 +67,7 @@ pub(crate) async fn invite(
 pub(crate) async fn deliver(
     matrix: &Matrix,
     invited: &str,
-    event: &Pdu,
+    (event, condition): (&Pdu, Condition),
     preview: &[Pdu],
 ) -> Result<Pdu, MatrixError> {
     let delivering = async {
@@ -76,6 +76,8 @@ pub(crate) async fn deliver(
             room_version: event.version().to_string(),
             event: event.into(),
             invite_room_state: Some(preview.iter().map(Raw::from).collect()),
+            // Only the owed invites of a new room ask to replace no membership.
+            is_retried: condition == Condition::InPlaceOf(None),
         };
         let path = format!("/_matrix/federation/v2/invite/{room_id}/{id}");
         let request = matrix.client.put(invited, path).json(&body);

@@ -58,6 +58,10 @@ pub struct Invite {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[schema(ignore)]
     pub is_in_room: bool,
+    /// Whether its sender's server delivers it again by itself, for as long as it has not had our answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    pub is_retried: bool,
 }
 
 /// The room, the user and the inviting server. Any server can claim to invite to any room, so

@@ -159,6 +159,17 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
+    fn give_up_sending(&self, room_id: RoomId, draft: Draft, txn_id: String) -> Outcome<()> {
+        self.with_server(async move |server| {
+            if let Some(planner) =
+                server.author().planner_for(&room_id, &draft, Some(&txn_id)).await?
+            {
+                planner.discard().await?;
+            }
+            Ok(())
+        })
+    }
+
     fn join(&self, room_id: RoomId, draft: Draft, via: Vec<ServerName>) -> Outcome<JoinBasis> {
         self.with_server(|server| join(server, room_id, draft, via))
     }
