@@ -22,6 +22,7 @@ mod pipeline;
 mod places;
 mod posted;
 mod pull;
+mod pushing;
 mod redactions;
 mod room;
 mod routes;

@@ -18,7 +18,7 @@ use crate::rooms::{is_in_room, join_contacts};
 use crate::{Access, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// The most events in one offer. Even the largest then fit in one request.
-const MAX_OFFERED: usize = 48;
+pub(super) const MAX_OFFERED: usize = 48;
 /// How far back from the end of our log we look for events of our own that a mirror lacks.
 const WINDOW: usize = 1024;
 /// The same for events that a server which refuses us may have overlooked.

@@ -25,7 +25,7 @@ use super::pipeline::Pipeline;
 use super::places::Place;
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
-use super::{Syncing, TIMERS, hearing, log, missing, offer, whole_copies};
+use super::{Syncing, TIMERS, hearing, log, missing, offer, pushing, whole_copies};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{MAX_NAMED, add_join_contact, is_resident, role_as_source};
@@ -360,6 +360,7 @@ impl<'a> Driver<'a> {
             syncing.host().compare_followers(room, &name.into(), self.theirs.followers).await;
             if !self.request.is_replica {
                 let _ = offer::offer_own_events(self.leader, &self.theirs).await;
+                let _ = pushing::push_if_it_cannot_pull(self.leader, self.sync, &self.theirs).await;
             }
         }
         outcome

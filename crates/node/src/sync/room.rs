@@ -27,6 +27,7 @@ pub struct RoomSync {
     pub(super) gossip: Mutex<Option<Gossip>>,
     pub(super) matrix_holders: MatrixHolders,
     pub(super) askers: Askers,
+    pub(super) pushes: Arc<Mutex<protocol::Pushes>>,
     /// Up to where we store every event of each replica's log, in a room with gaps.
     pub(super) stored_cursors: Mutex<BTreeMap<ServerName, protocol::Cursor>>,
     /// The forward extremities that some remote servers have last named.
@@ -66,6 +67,7 @@ impl RoomSync {
             gossip: Mutex::default(),
             matrix_holders: MatrixHolders::default(),
             askers: Askers::default(),
+            pushes: Arc::default(),
             stored_cursors: Mutex::default(),
             shown_heads: Mutex::default(),
             wake: Notify::new(),

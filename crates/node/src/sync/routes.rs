@@ -147,7 +147,8 @@ async fn serve_heads(
         // The asker's join may be among what was lost. It is believed only if that join comes back.
         sync.heard_from(&request.origin, false);
     }
-    let contacts = sync.residents(SHARED_CONTACTS);
+    let (contacts, is_replica) =
+        (sync.residents(SHARED_CONTACTS), syncing.context().is_replica(&request.origin));
     let wants_offers = has_lost && room.is_whole() && !room.summary().standing.is_serving();
     let asker = sync.askers.enter(request.origin.clone());
     let describe = move |reader: Reader| {
@@ -177,6 +178,9 @@ async fn serve_heads(
         answer => answer?,
     };
     has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
+    if !is_replica {
+        sync.pushes.lock().note_call(&request.origin, now().time);
+    }
     Ok(Json(heads))
 }
 

@@ -10,6 +10,7 @@ pub mod idle_rooms;
 mod meshes;
 mod prefixes;
 pub mod pull;
+mod pushes;
 mod readers;
 mod room;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use roomstate_event::ServerName;
 pub use self::contacts::{Contacts, Progress};
 pub use self::meshes::Meshes;
 pub use self::prefixes::Prefixes;
+pub use self::pushes::{Push, Pushes};
 pub use self::readers::Readers;
 pub use self::room::RoomSync;
 use self::wire::Heads;

@@ -12,6 +12,11 @@ timers! {
     sync_round: Duration = millis(1500),
     /// A remote server is asked about all idle rooms this often, so their evidence outlasts a few lost answers.
     idle_round: Duration = secs(5),
+    /// A resident that lacks our events for this long, and does not call, is handed them. The shorter time
+    /// counts while no other server calls either.
+    call_back: RangeInclusive<Duration> = secs(5)..=secs(60),
+    /// What it has not taken is offered again after these pauses.
+    pushes_again: RangeInclusive<Duration> = secs(5)..=secs(600),
     /// A short request that has had no answer for this long has failed.
     sync_request: Duration = secs(5),
     /// Two syncs with one server are at least this far apart, however often it says that it has news.
