@@ -30,7 +30,7 @@ groups:
       - alert: RoomstateEventsDoNotArrive
         expr: roomstate_queues_behind_gaps > 0
         for: 15m
-        labels: { severity: page }
+        labels: { severity: ticket }
         annotations:
           summary: A Matrix server drops your users' events until you cross a gap. Name a server to follow in `assume.from`.
       - alert: RoomstateNoNotaryInReach

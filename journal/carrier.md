@@ -31,7 +31,8 @@ So arriving is merging. Where the merge would reset an entry that none of our us
 | A dummy event on the old parents, or a second leave | They delivered, and lifted bans. They were undone |
 | A deep dummy event across a gap | It undid a join, a ban and an invite (`deep_dummies.py`) |
 | A carrier, if the merge changes only the event's own entry | All four held in a prototype. By reading, it lets a late change of name undo a kick of that same user, and holds back an event for good whose branch has another undelivered entry |
-| **A carrier, if each entry that changes was replaced on the event's branch, or loses to the event and is no stricter** | All four hold, and so does `carrier-undoes-no-kick` |
+| A carrier, if each entry that changes was replaced on the event's branch, or loses to the event and is no stricter | All four held. But the later events follow the first one in, so a message before that change of name still undid the kick |
+| **The same, judged also at the end of the event's branch** | All four hold, and so does `carrier-undoes-no-kick` with and without that message |
 
 A carrier leaves Synapse one warning, and a row each in `events`, `rejections` and `event_to_state_groups`. It is no forward extremity, and no client sees it.
 The prototype also held on Synapse with workers and PostgreSQL.
@@ -40,6 +41,12 @@ The prototype also held on Synapse with workers and PostgreSQL.
 has each follower's four newest carriers, in the room's memory. A restart loses it, and the next repeat gets a new carrier.
 
 The crossing of a gap had a dummy event of its own, which merged any branch with an undelivered state event without judging it. The carrier has replaced that too.
+
+## Sending bans again first
+
+If the merge would lift only bans, our highest user [sends them again](bugs/events-whose-parents-synapse-had-purged-never-arrived.md#if-that-merge-would-lift-a-ban), but only those in force here. That is so after a crossing.
+Without a gap our own present has already merged both branches, and has lost the ban too. Renewing what the follower's extremities have would deliver an administrator's message in that case as well, where the dummy event
+used to deliver it and lift the ban. It was not built: any follower chooses the extremities that it names, so a demoted moderator's server could have our user sign a backdated ban. That message now waits for the next one, as on Synapse.
 
 ## Behind a gap
 

@@ -1,7 +1,7 @@
 """Events that a Synapse drops because it has purged their parents, while a gap or a removal lies between."""
 import time
 
-from lib.federation import API, escape
+from lib.federation import API, escape, patiently
 from lib.gaps import Home, await_event, await_state, make_gap, start_together
 from lib.operating import Operated
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
@@ -74,6 +74,31 @@ def messages_behind_a_gap_stay_owed_and_arrive_once_a_source_is_named():
 
 
 @must_hold
+def message_right_after_a_gap_arrives_if_a_source_was_named_before():
+    """A's user speaks as soon as A is back, which is before it has crossed. In the control there is no gap."""
+    scene = Scene()
+    scene.server.flags.append(f"--set=assume.from={scene.home.name}")
+    CONTROL or make_gap(scene.home, scene.room, [scene.server])
+    reply = patiently(60, lambda: scene.server.try_to_say(scene.room))
+    require(reply.status == 200, f"the message gets {reply}")
+    await_event(scene.home, reply.json["event_id"], 60)
+
+
+@must_hold
+def last_leave_behind_a_gap_arrives_once_a_source_is_named():
+    """Behind the same gap, both of A's users leave. In the control there is no gap."""
+    scene = Scene()
+    server, room = scene.server, scene.room
+    CONTROL or make_gap(scene.home, room, [server], lambda: [scene.home.tell(room) for _ in range(5)])
+    leaves = [server.set_membership(room, it, "leave") for it in (scene.guest, server.user)]
+    if not CONTROL:
+        scene.require_alert()
+        scene.name_source()
+    require(within(60, lambda: all(map(scene.home.has, leaves))), f"A still owes {scene.debts()}")
+    scene.require_membership(server.user, "leave")
+
+
+@must_hold
 def messages_that_wait_for_a_source_lift_no_ban():
     """A's user speaks twice while Synapse is down. Within a gap a moderator bans a troll and is demoted. Only later is a source named.
     In the control that moderator keeps its power."""
@@ -105,14 +130,15 @@ def crossing_lifts_no_ban_for_an_undelivered_name():
 
 
 @must_hold
-def carrier_undoes_no_kick():
+def carrier_undoes_no_kick(speaks_first=False):
     """A's guest changes its name while Synapse is down. While A is down, the guest is kicked, and Synapse goes on and purges, which
     leaves A no gap. In the control nobody is kicked, and the name arrives."""
     scene = Scene()
     home, room = scene.home, scene.room
     with set_up():
         content = {"membership": "join", "displayname": "Guest"}
-        name = scene.while_synapse_is_down(lambda: scene.server.send(room, MEMBER, content, state_key=scene.guest, sender=scene.guest))
+        rename = lambda: scene.server.send(room, MEMBER, content, state_key=scene.guest, sender=scene.guest)
+        _, name = scene.while_synapse_is_down(lambda: (speaks_first and scene.server.say(room), rename()))
         CONTROL or home.do(room, "kick", user_id=scene.guest)
         for number in range(20):
             home.send(room, "org.example.entry", {}, str(number))
@@ -124,5 +150,13 @@ def carrier_undoes_no_kick():
     require(has_arrived, "the name does not arrive") if CONTROL else scene.require_membership(scene.guest, "leave")
 
 
+@must_hold
+def carrier_of_an_earlier_message_undoes_no_kick():
+    """The same if a harmless message comes before that name."""
+    carrier_undoes_no_kick(speaks_first=True)
+
+
 run([messages_behind_a_gap_stay_owed_and_arrive_once_a_source_is_named, messages_that_wait_for_a_source_lift_no_ban,
-     crossing_lifts_no_ban_for_an_undelivered_name, carrier_undoes_no_kick], seconds=240)
+     last_leave_behind_a_gap_arrives_once_a_source_is_named, crossing_lifts_no_ban_for_an_undelivered_name,
+     message_right_after_a_gap_arrives_if_a_source_was_named_before, carrier_undoes_no_kick,
+     carrier_of_an_earlier_message_undoes_no_kick], seconds=240)

@@ -1,6 +1,7 @@
-"""A backlog for a Synapse, which several residents owe it at once."""
+"""Backlogs for a Synapse, and how their arrival is confirmed."""
 import time
 
+from lib import module
 from lib.federation import API, Server, require_alike
 from lib.gaps import Home, start_together
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
@@ -47,4 +48,27 @@ def synapse_gets_a_backlog_of_several_residents():
     require(not lacked, f"scrolling back misses {len(lacked)} of {len(said)} messages, and Synapse had {len(outliers)} as outliers")
 
 
-run([synapse_gets_a_backlog_of_several_residents], seconds=300)
+@must_hold
+def backlog_is_confirmed_with_few_questions():
+    """A resident sends 300 messages while a Synapse is down. In the control it sends 10."""
+    with set_up():
+        home, server = Home(), Server("A")
+        stand_in = module.Home.__new__(module.Home)
+        stand_in.settings, stand_in.folder, stand_in.port = home.settings, home.folder, home.port
+        front = module.Front(stand_in)
+        start_together(home, server)
+        home.join(room := server.create(), server)
+        require(within(60, lambda: not home.rows("select 1 from partial_state_rooms")), "Synapse does not finish its join")
+        home.stop()
+        said = [server.say(room) for _ in range(10 if CONTROL else 300)]
+        front.asked.clear()
+        home.start(), home.tell(room)
+        debts = lambda: server.ok("the status", f"{API}/status").json["rooms"][0]["detail"]["undelivered"]
+    require(within(200, lambda: all(map(home.has, said)) and not debts()), f"A still owes {debts()}")
+    # How often the last event of a batch is asked for depends on Synapse's speed, so each question counts once.
+    questions = {it for it in front.asked if any(part in it for part in ("/v1/event/", "/timestamp_to_event/", "/backfill/"))}
+    require(len(questions) <= 100, f"{len(said)} messages take {len(questions)} questions")
+    return f"{len(questions)} questions, in {len(front.asked)} requests of all kinds"
+
+
+run([synapse_gets_a_backlog_of_several_residents, backlog_is_confirmed_with_few_questions], seconds=300)

@@ -229,13 +229,11 @@ impl Report {
             let events = Count(it.owed + it.given_up, "event");
             write!(f, "\n    {events} not delivered to {}, {} given up", it.server, it.given_up)?;
             if it.behind_gap {
-                write!(
-                    f,
-                    ": it has built beyond a gap, so name a server to follow in `assume.from`"
-                )?;
+                write!(f, ": it has built beyond a gap that this server has not crossed")?;
             }
         }
         let lacks_some = detail.stuck
+            || detail.undelivered.iter().any(|it| it.behind_gap)
             || !detail.missing.is_empty()
             || !detail.missing_whole.is_empty()
             || !detail.missing_keys.is_empty();

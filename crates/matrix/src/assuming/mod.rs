@@ -24,7 +24,7 @@ use self::crossing::cross;
 pub use self::own_events::{has_undelivered_setting, stranded_beside};
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
-use super::outbox::queue::unconfirmed_entries;
+use super::outbox::queue::{senders_behind_gaps, unconfirmed_entries};
 use super::remote_state::{REST_FACTOR, is_passing};
 use super::{Matrix, RemoteHistory};
 
@@ -105,6 +105,9 @@ async fn sources_to_ask(
             return Ok((sources, Vec::from_iter(joining.map(|it| it.user))));
         }
         let mut users = users_to_ask_for(room)?;
+        if users.is_empty() {
+            users = senders_behind_gaps(room)?;
+        }
         users.extend(joining.map(|it| it.user).filter(|it| !users.contains(it)));
         // In an imported room, our first join may lie beyond the gap.
         if users.is_empty() {

@@ -1,22 +1,25 @@
 //! Sending a [carrier](roomstate_protocol::delivery::carrier) for an event that a follower keeps dropping.
 
+use std::collections::{BTreeSet, HashSet};
 use std::iter::successors;
 
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, ServerName, server_of};
 use roomstate_node::renewal::renew_before_merge;
 use roomstate_node::rooms::{membership_of, restricts};
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{Draft, JobError, LiveRoom, Priority};
 use roomstate_protocol::delivery::carrier::{EntryChange, Extremities, Strictness, Verdict, judge};
+use roomstate_room::Position;
 use tokio::time::sleep;
 
 use super::{queue, send_transaction};
 use crate::RemoteHistory;
 use crate::gaps::fetch_missing;
 use crate::remote_state::is_passing;
+use crate::roster::roster;
 
 /// A merge that changes more entries counts as a reset.
-const MAX_CHANGES: usize = 64;
+const MAX_CHANGES: usize = 1024;
 /// How far an entry's predecessors are searched for the follower's entry.
 const MAX_REPLACED: usize = 1024;
 /// So often the turn for a large merge is waited for, before the next repeat has to try.
@@ -59,8 +62,15 @@ pub(super) async fn carry_dropped(
     };
     match verdict {
         Verdict::Carry(depth) => send_carrier(follower, &event, depth).await,
-        // Once the follower has the renewed bans, the next repeat finds the merge harmless.
-        Verdict::WouldReset => renew_before_merge(&matrix.author, room, id).await,
+        Verdict::WouldReset => {
+            tracing::info!(
+                room = room.room_id().as_str(),
+                server = holder.as_str(),
+                "that server drops {id}, which gets no carrier since its merge would reset state there"
+            );
+            // Once the follower has the renewed bans, the next repeat finds the merge harmless.
+            renew_before_merge(&matrix.author, room, id).await
+        }
         Verdict::BehindGap | Verdict::Repeat => Ok(()),
     }
 }
@@ -99,35 +109,76 @@ fn note_verdict(
     } else {
         let depths = tips.iter().map(|id| Ok(room.held(id)?.depth()));
         let depth = depths.collect::<Result<Vec<_>, JobError>>()?.into_iter().max().unwrap_or(0);
-        Extremities::Resolved { depth, changes: changes_by_merge(room, name, &tips, event)? }
+        let branch = branch_from(room, event.id())?;
+        Extremities::Resolved { depth, changes: changes_by_branch(room, name, &tips, &branch)? }
     };
     queue::with_owed(room, name, |owed| owed.note_gap(unresolved))?;
     Ok(judge(event.depth(), &extremities))
 }
 
-/// What the follower's merge of an event would do to the state at its forward extremities.
+/// The dropped event and those that follow it in once it has arrived, in the order of the log. These are its
+/// descendants, but for such as a Matrix server has made or that lie beyond a gap.
+fn branch_from(room: &mut LiveRoom, dropped: EventId) -> Result<BTreeSet<Position>, JobError> {
+    let first = room.position(&dropped).ok_or_else(|| JobError::not_found("it has no state"))?;
+    let followers = HashSet::<_>::from_iter(roster(room)?.followers.keys().cloned());
+    let crossings = room.assumptions().iter().filter_map(|it| room.position(&it.0.event()));
+    let (crossings, mut branch) = (HashSet::<_>::from_iter(crossings), BTreeSet::from([first]));
+    for position in (first + 1).until(room.end()) {
+        if room.prev_events_at(position).any(|it| branch.contains(&it))
+            && !crossings.contains(&position)
+            && server_of(room.sender_at(position)).is_some_and(|it| !followers.contains(it))
+        {
+            branch.insert(position);
+        }
+    }
+    Ok(branch)
+}
+
+/// What the follower's merges would change, with the first event of a branch and with all of it.
+fn changes_by_branch(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    tips: &[EventId],
+    branch: &BTreeSet<Position>,
+) -> Result<Option<Vec<EntryChange>>, JobError> {
+    let cited = HashSet::<_>::from_iter(branch.iter().flat_map(|it| room.prev_events_at(*it)));
+    let ends = branch.iter().filter(|it| !cited.contains(it));
+    let ends = Vec::from_iter(ends.map(|it| room.id_at(*it)));
+    if ends.len() > MAX_PREV_EVENTS {
+        return Ok(None);
+    }
+    let first = Vec::from_iter(branch.first().map(|it| room.id_at(*it)));
+    let at_first = changes_by_merge(room, name, tips, &first, branch)?;
+    let at_end = changes_by_merge(room, name, tips, &ends, branch)?;
+    Ok(at_first.zip(at_end).map(|(first, end)| [first, end].concat()))
+}
+
+/// What the follower's merge with some `events` of a branch would do to the state at its forward extremities.
 fn changes_by_merge(
     room: &mut LiveRoom,
     name: &ServerName,
     tips: &[EventId],
-    event: &Pdu,
+    events: &[EventId],
+    branch: &BTreeSet<Position>,
 ) -> Result<Option<Vec<EntryChange>>, JobError> {
-    let mut parents = [tips, &[event.id()]].concat();
-    parents.sort_unstable();
-    parents.dedup();
-    room.require_merged(tips, name.clone().into())?;
-    room.require_merged(&parents, name.clone().into())?;
-    let (theirs, merged) = (room.state_after(tips)?, room.state_after(&parents)?);
-    let branch = room.state_after(&[event.id()])?;
+    let parents = Vec::from_iter(BTreeSet::from_iter([tips, events].concat()));
+    let mut state_after = |ids: &[EventId]| {
+        room.require_merged(ids, name.clone().into())?;
+        Ok::<_, JobError>(room.state_after(ids)?)
+    };
+    let (theirs, ours, merged) = (state_after(tips)?, state_after(events)?, state_after(&parents)?);
     let Some(keys) = room.differing_keys([theirs, merged], MAX_CHANGES) else { return Ok(None) };
     let change_of = |(event_type, state_key): (String, String)| {
         let [old, new, ours] =
-            [theirs, merged, branch].map(|it| room.get(it, &event_type, &state_key));
+            [theirs, merged, ours].map(|it| room.get(it, &event_type, &state_key));
         Ok(match (old, new.filter(|_| new == ours)) {
             (None, Some(_)) => EntryChange::Advanced,
             (Some(old), Some(new)) if has_replaced(room, new, old) => EntryChange::Advanced,
-            (Some(old), Some(new)) if new == event.id() => {
-                EntryChange::Won { winner: strictness(event), loser: strictness(&room.held(&old)?) }
+            (Some(old), Some(new))
+                if room.position(&new).is_some_and(|it| branch.contains(&it)) =>
+            {
+                let (new, old) = (room.held(&new)?, room.held(&old)?);
+                EntryChange::Won { winner: strictness(&new), loser: strictness(&old) }
             }
             _ => EntryChange::Reset,
         })

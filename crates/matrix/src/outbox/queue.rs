@@ -206,6 +206,19 @@ pub fn owed_to_followers(room: &mut LiveRoom) -> Result<BTreeSet<EventId>, JobEr
     Ok(ids)
 }
 
+/// For each follower whose events wait behind a gap, one of our users that has made such an event. That follower
+/// takes the user for joined, even if it has left since.
+pub(crate) fn senders_behind_gaps(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
+    with_lists(room, |lists, room| {
+        let own_sender = |owed: &Owed| {
+            let own = owed.open().filter_map(|id| room.position(&id)).find(|it| is_own(room, *it));
+            own.map(|it| room.sender_at(it).to_owned())
+        };
+        let waiting = lists.by_follower.values().filter(|it| !it.gap().is_empty());
+        Ok(Vec::from_iter(BTreeSet::from_iter(waiting.filter_map(own_sender))))
+    })
+}
+
 /// The events that are on their first way to a follower, in order.
 pub(super) fn on_their_way(
     room: &mut LiveRoom,

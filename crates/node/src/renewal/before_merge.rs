@@ -1,4 +1,7 @@
 //! Sending the bans again that a merge with one of our old events would lift, so that it can be delivered.
+//!
+//! Only bans that are in force here count, as after the crossing of a gap. Otherwise any follower could name
+//! extremities with a ban that we never had, and have it signed by our user.
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::Position;

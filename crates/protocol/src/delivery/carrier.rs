@@ -4,8 +4,8 @@
 //! It does that before it checks the rules. A carrier is such a deeper event, which has no `auth_events`.
 //! Synapse stores its parent and rejects the carrier, which is therefore in no room.
 //!
-//! Synapse then merges that old event with its forward extremities. Nobody has asked for the carrier, so
-//! it goes only if that merge undoes nothing.
+//! Synapse then merges that old event with its forward extremities, and takes the rest of its branch too.
+//! Nobody has asked for the carrier, so it goes only if those merges undo nothing.
 
 /// What we know of a follower's forward extremities.
 #[derive(Clone, Debug)]
@@ -18,7 +18,7 @@ pub enum Extremities {
     Resolved {
         /// The greatest of their depths.
         depth: u64,
-        /// The entries that their merge with the event would change. `None` if those are too many to look at.
+        /// The entries that their merges with the event and with its branch would change. `None` if those are too many.
         changes: Option<Vec<EntryChange>>,
     },
 }
@@ -28,9 +28,9 @@ pub enum Extremities {
 pub enum EntryChange {
     /// It gets a newer entry of the event's branch, which was made with the follower's in view.
     Advanced,
-    /// The event itself wins against an entry that was made concurrently.
+    /// An event of that branch wins against an entry that was made concurrently.
     Won {
-        /// The event's.
+        /// That event's.
         winner: Strictness,
         /// That of the follower's entry.
         loser: Strictness,
