@@ -14,9 +14,9 @@ like [an export that was posted before the two met](a-later-replica-passes-an-ol
 
 **Cost.** If no other resident is left, such a room waits for `accept-loss`, even if the copy happens to be current, as a mirror's may be. A replica that knew the lost disk is not affected.
 
-## Still open
+## What that fix left
 
-The replica's word still ends the wait at once
+Both scenarios below hold now, since a replica that has come only after a loss no longer ends it. At first its word still ended the wait at once
 
 - if it is a former replica. The scenario is `former-replica-s-old-copy-is-not-the-present`;
 - if it has a user in the room. An ordinary resident could not do that while a noted ban is missing. The scenario is `resident-that-becomes-a-replica-ends-no-wait-for-a-ban`;

@@ -11,7 +11,7 @@ It is kept in memory, and dropped when that resident denies holding the room. So
 
 **What else was weighed.** Trying the joined servers for good would have each former server of a large room ask thousands that refuse it. The count that a deletion makes of undelivered events takes several requests, which is too much for each round.
 
-**Test.** The scenarios `events-of-a-…` in `tools/known-issues/lost_contacts.py`: for an invited user, for one of whom B has never heard, and for a kicked one.
+**Test.** The scenarios `events-of-a-…` in `tools/known-issues/lost_contacts.py`: for an invited user, for one of whom B has never heard, and for a kicked one. The same rule lists those servers for an unloaded room. That has no test, since in these scenarios the room stays loaded while B is unmet.
 
-**Cost.** A server that has left a room in which no roomstate resident answers goes on trying one joined server in each round, as it did while it was in the room.
+**Cost.** A server that has left a room in which no roomstate resident answers any more goes on trying one joined server in each round, as it did while it was in the room. A room that never had another resident is exempt.
 One resident is enough, so the events can still go with that resident's disk if it loses it before it has passed them on, and after the room was unloaded here.

@@ -21,7 +21,7 @@ A could instead have waited for its noted bans whatever B says. But B would have
 **Cost.** A replica that has only a part of the room, or with which no resident shares, does not give up a noted removal by itself.
 While such a loss is listed, a server with replicas takes at least 10 seconds to become the resident of a room that it joins.
 
-## Still open
+## What that fix left
 
 If a ban is lost everywhere, and the only replica with a user in the room was emptied or has no note of it, all wait until `accept-loss` is run at each server that has the note. Before the fix they went on, also if a silent resident had the ban.
-No fix has been tried. The replicas would have to tell each other which servers remained, and what those have answered. `tools/known-issues/replicas.py` shows it, and is expected to fail.
+That has been mended since, and the scenario `emptied-server-and-its-replica-give-up-a-lost-ban` holds.

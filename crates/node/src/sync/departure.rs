@@ -12,7 +12,8 @@ use crate::{JobError, LiveRoom};
 pub(super) fn is_unshown(room: &mut LiveRoom, shown: &[EventId]) -> Result<bool, JobError> {
     let (context, state) = (room.context.clone(), room.present().state()?);
     let own_name = &context.settings.name;
-    if room.has_joined_member(state, own_name) {
+    // Servers that speak only Matrix show nothing, and have lists of their own.
+    if room.has_joined_member(state, own_name) || !room.known_residents()?.is_known() {
         return Ok(false);
     }
     let mut ends = room.memberships_of(state, own_name);
