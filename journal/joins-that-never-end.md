@@ -52,3 +52,7 @@ The client has had its 200 by the time of the stall, and learns the cause only f
 
 A resident beyond a gap refused a verified join with 503, so the newcomer repeated it until its deadline: 30.3 s before Synapse was asked. That refusal is now final, and the same join takes 0.5 s.
 An alias also lists vanished servers, which cost 9 s. If the first contact speaks only Matrix, the others now get two seconds, and none if they refuse connections.
+
+An alias lists the witnesses too. With two witnesses and a threshold of two, one of them was the only contact that offered a verified join, and so could not count: the join checked the history
+after 15 s. Leaving such contacts out would have cost 30 s whenever the others are dead. So they are only spared the join while a Matrix server is the first choice, and get it after all
+if the witnesses do not prove that server's. A contact that poses as a Matrix server therefore gains nothing.

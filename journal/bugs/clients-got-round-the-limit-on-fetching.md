@@ -20,4 +20,4 @@ The test is `quickly-fetched-room-is-held-to-the-limit`.
 ## A leave that failed
 
 A model that tested the connectors had a proxy fail the leave past the limit. It was tried once, so the room kept the user joined, whose own leave got 403.
-It is now [owed like a decline](a-confirmed-decline-was-never-made.md): `leave-past-the-fetch-limit-outlasts-a-failed-request`. A crash during that first try still loses it.
+It is now [owed like a decline](a-confirmed-decline-was-never-made.md): `leave-past-the-fetch-limit-outlasts-a-failed-request`. That debt is stored before the join is forgotten, since a crash during the first try lost it too: `leave-past-the-fetch-limit-outlasts-a-crash`.

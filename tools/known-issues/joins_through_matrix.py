@@ -195,6 +195,25 @@ def witness_beyond_a_gap_does_not_delay_a_join():
     return f"Synapse has the join after {join.seconds:.1f} s"
 
 
-run([history_is_asked_of_the_founder, long_russian_messages_stop_no_join, source_that_hides_our_join_is_followed,
+@must_hold
+def witnesses_among_the_contacts_prove_a_join_through_synapse():
+    """Both witnesses are needed, and the room's alias lists them beside Synapse. In the control only Synapse is named."""
+    with set_up():
+        home, witnesses = Home(), [Server("X"), Server("Y")]
+        start_together(home, *witnesses, server := homeserver("A", witnesses=witnesses, flags=["--set=witnesses.threshold=2"]))
+        room = home.create(room_alias_name="lobby")
+        for witness in witnesses:
+            witness.settle_in(room, [home])
+        ada = Person(server, "ada")
+    began = time.monotonic()
+    proof = (ada.join(room, home) if CONTROL else ada.join(f"#lobby:{home.name}"))["org.roomstate.join"]
+    require(set(proof["witnesses"]) == {it.name for it in witnesses}, f"the join rests on {proof}")
+    await_event(home, ada.say(room))
+    require((count := membership_events(home, room, ada.id)) == 1, f"the room has {count} joins of hers")
+    return f"her message is on Synapse {time.monotonic() - began:.1f} s after she has asked to join"
+
+
+run([witnesses_among_the_contacts_prove_a_join_through_synapse,
+     history_is_asked_of_the_founder, long_russian_messages_stop_no_join, source_that_hides_our_join_is_followed,
      failed_join_leaves_nobody_behind, failed_join_is_finished_with_the_same_event,
      stalled_join_of_a_client_leaves_and_the_operator_s_waits_for_a_cure, witness_beyond_a_gap_does_not_delay_a_join], seconds=360)

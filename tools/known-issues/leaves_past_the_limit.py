@@ -6,14 +6,14 @@ from lib.members import Front, Links
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 
-@must_hold
-def leave_past_the_fetch_limit_outlasts_a_failed_request():
-    """Bob joins a room of over `fetched_events`, so his server leaves for him. A proxy answers that one request with 502, but not in the control."""
+def fail_the_first_leave(crashes):
     failed = []
 
     def meddle(endpoint, body, forward):
         if b'"leave"' in body and not failed:
             failed.append(body)
+            if crashes and not CONTROL:
+                server.kill()
             return None if CONTROL else (502, b"Bad Gateway")
         return forward() if endpoint in ("history", "log", "packed") else None
     with set_up():
@@ -28,6 +28,9 @@ def leave_past_the_fetch_limit_outlasts_a_failed_request():
             ada.say(room)
         bob.ask("POST", f"join/{escape(room)}", {}, server_name=host.name)
         require(within(30, lambda: failed), "his server does not try to leave")
+        if crashes and not CONTROL:
+            require(within(30, lambda: server.process.poll() is not None), "his server does not crash")
+            server.start()
 
     def check():
         reply = bob.ask_in(room, "POST", "leave", {})
@@ -35,4 +38,16 @@ def leave_past_the_fetch_limit_outlasts_a_failed_request():
     eventually(30, check)
 
 
-run([leave_past_the_fetch_limit_outlasts_a_failed_request])
+@must_hold
+def leave_past_the_fetch_limit_outlasts_a_failed_request():
+    """Bob joins a room of over `fetched_events`, so his server leaves for him. A proxy answers that one request with 502, but not in the control."""
+    fail_the_first_leave(crashes=False)
+
+
+@must_hold
+def leave_past_the_fetch_limit_outlasts_a_crash():
+    """The same, and his server crashes during that request."""
+    fail_the_first_leave(crashes=True)
+
+
+run([leave_past_the_fetch_limit_outlasts_a_failed_request, leave_past_the_fetch_limit_outlasts_a_crash])

@@ -346,6 +346,19 @@ fn a_proven_join_makes_a_resident_if_nobody_could_feed_it_and_otherwise_a_member
 }
 
 #[test]
+fn a_needed_witness_takes_the_join_if_it_cannot_prove_one_through_the_first_contact() {
+    let (home, witness) = (Homeserver::new("public"), Node::new().started());
+    last_status(&home.join(&witness, "resident"));
+    let secret = home.add_topics(1, 1)[0].id();
+    home.line.lock().unwrap().withheld.insert(secret);
+    let (node, before) = (Node::new().with("--witness", &witness.name).started(), home.events());
+    let request = json!({"via": [home.stranger.name, witness.name], "until": "verified"});
+    let status = last_status(&node.in_room(&home.room_id, "join", request));
+    assert_eq!(json!([status["sender"], status["basis"]]), json!([witness.name, "history"]));
+    assert_eq!(home.events().len(), before.len());
+}
+
+#[test]
 fn plain_joins_can_be_turned_off() {
     let home = Homeserver::new("public");
     let node = Node::new().with("--set", "federation.plain_joins=false").started();

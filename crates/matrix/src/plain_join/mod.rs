@@ -13,7 +13,9 @@ use futures::{FutureExt, StreamExt};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
-use roomstate_node::join::{ComputedJoin, Join, PlainJoins, ProvenParents, SavedJoin, Stage};
+use roomstate_node::join::{
+    ComputedJoin, Join, PlainJoin, PlainJoins, ProvenParents, SavedJoin, Stage,
+};
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
 use roomstate_protocol::join::MAX_RESIDENTS;
@@ -28,15 +30,24 @@ use super::handshake::{Handshake, Proposal, Receipt};
 const UNPROVEN: &str = "the witnesses: too few have proven the join. They may be down, lack the room, \
     or hold it only beyond a gap in its history";
 
+const NO_WELCOME: &str = "it runs roomstate, but gave no verified join. It may be beyond a gap in the \
+    room's history, or behind a proxy that does not forward /_roomstate";
+
+/// Why a contact has given no join, and whether the signed event had left by then.
+enum Setback {
+    Unsent(ClientError),
+    Sent(ClientError),
+}
+
+impl From<ClientError> for Setback {
+    fn from(error: ClientError) -> Self {
+        Self::Sent(error)
+    }
+}
+
 impl PlainJoins for Matrix {
-    fn begin<'a>(
-        &'a self,
-        room_id: &'a RoomId,
-        user: &'a str,
-        content: &'a str,
-        contacts: &'a [ServerName],
-    ) -> BoxFuture<'a, Result<SavedJoin, MatrixError>> {
-        begin(self, room_id, user, content, contacts).boxed()
+    fn begin<'a>(&'a self, join: PlainJoin<'a>) -> BoxFuture<'a, Result<SavedJoin, MatrixError>> {
+        begin(self, join).boxed()
     }
 
     fn finish<'a>(
@@ -56,13 +67,8 @@ impl PlainJoins for Matrix {
     }
 }
 
-async fn begin(
-    matrix: &Matrix,
-    room_id: &RoomId,
-    user: &str,
-    content: &str,
-    contacts: &[ServerName],
-) -> Result<SavedJoin, MatrixError> {
+async fn begin(matrix: &Matrix, wish: PlainJoin<'_>) -> Result<SavedJoin, MatrixError> {
+    let PlainJoin { room_id, user, content, contacts, .. } = wish;
     let propose = async |resident| {
         let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };
         (handshake.propose(content).await, handshake)
@@ -74,18 +80,20 @@ async fn begin(
     let (mut failures, mut maybe_saved) = (Vec::new(), Vec::new());
     while let Some((proposal, handshake)) = proposals.next().await {
         let failure = match proposal {
-            Ok(Proposal { by_roomstate: true, .. }) => continue,
+            Ok(Proposal { by_roomstate: true, .. }) => ClientError::BadResponse(NO_WELCOME.into()),
             Ok(Proposal { event: new, .. }) => {
                 let join = matrix.joins.join_to_hand_over(new.clone()).await?;
-                let failure = match join_through(&handshake, join.clone(), contacts).await {
+                let (failure, is_out) = match join_through(&handshake, join.clone(), wish).await {
                     Ok(saved) => return Ok(saved),
-                    Err(failure) => failure,
+                    Err(Setback::Unsent(failure)) => (failure, false),
+                    Err(Setback::Sent(failure)) => {
+                        let is_refused = matches!(&failure, ClientError::Refused(it) if it.status.is_client_error());
+                        (failure, !is_refused)
+                    }
                 };
-                let is_refused =
-                    matches!(&failure, ClientError::Refused(it) if it.status.is_client_error());
-                match is_refused && join.id() == new.id() {
-                    true => matrix.joins.give_up_unverified(room_id, user, &[new.id()]).await?,
-                    false => maybe_saved.push(join.id()),
+                match is_out || join.id() != new.id() {
+                    true => maybe_saved.push(join.id()),
+                    false => matrix.joins.give_up_unverified(room_id, user, &[new.id()]).await?,
                 }
                 failure
             }
@@ -132,23 +140,31 @@ fn not_taken(failures: &[(&ServerName, ClientError)], contacts: usize) -> Matrix
 async fn join_through(
     handshake: &Handshake<'_>,
     join: Pdu,
-    named: &[ServerName],
-) -> Result<SavedJoin, ClientError> {
+    PlainJoin { contacts: named, needs_proof, .. }: PlainJoin<'_>,
+) -> Result<SavedJoin, Setback> {
+    let unproven = || ClientError::BadResponse("the witnesses do not prove it".into());
     let Handshake { matrix, resident, .. } = *handshake;
     let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
     let proven = match &policy {
         Some(policy) => ProvenParents::ask((&matrix.witness_client, policy), resident, &join).await,
         None => None,
     };
+    if needs_proof && proven.is_none() {
+        return Err(Setback::Unsent(unproven()));
+    }
     let (join, Receipt { entries, settings, present, senders, .. }) = handshake.send(join).await?;
     if proven.as_ref().is_some_and(|proven| !proven.is_state(&entries)) {
-        return Err(ClientError::BadResponse("its state is not the one that is proven".into()));
+        return Err(
+            ClientError::BadResponse("its state is not the one that is proven".into()).into()
+        );
     }
     let create = signed_create(handshake, &join, &settings).await?;
     if let Some(proven) = proven
         && let Some(verified) = proven.verify(&join, &create, &settings).await
     {
         return Ok(SavedJoin::verified(verified));
+    } else if needs_proof {
+        return Err(unproven().into());
     }
     let [present, senders] = [present, senders].map(Vec::from_iter);
     let mut holders =

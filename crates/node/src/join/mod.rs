@@ -63,7 +63,7 @@ pub use self::proven_parents::ProvenParents;
 pub use self::residency::Residency;
 pub use self::returning::LeftBehind;
 pub use self::saved::{SavedJoin, unfinished_rooms};
-pub use self::stages::PlainJoins;
+pub use self::stages::{PlainJoin, PlainJoins};
 pub use self::stalls::Stalls;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{ComputedJoin, JoinRequest, JoinStatus, Stage, Withdrawal};
@@ -198,6 +198,10 @@ impl Joins {
             self.require_caught_up(room_id, &via).await?;
         }
         if saved.status.user != user {
+            if let Some(advice) = saved.status.advice.as_ref().filter(|_| saved.status.stalled) {
+                let reason = format!("this server's join of that room has stalled: {advice}");
+                return Err(JobError::unavailable(reason).into());
+            }
             if self.left_room(room_id).await?.is_some() {
                 return Err(JobError::unavailable("this server is returning to the room").into());
             }

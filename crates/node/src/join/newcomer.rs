@@ -76,7 +76,7 @@ struct Driver {
 pub(super) async fn run(
     parts: &Parts,
     (room_id, user, content, left): (&RoomId, &str, &str, LeftBehind),
-    contacts: Vec<ServerName>,
+    (contacts, spares_witnesses): (Vec<ServerName>, bool),
     holders: Holders,
     notaries_from_entries: Option<u64>,
     mut on_witnesses: impl FnMut(&Policy),
@@ -117,7 +117,11 @@ pub(super) async fn run(
         template_requests: BTreeMap::new(),
         finished: CancellationToken::new(),
     };
-    let outcome = driver.drive(Newcomer::new(config, now()), on_witnesses).await?;
+    let mut newcomer = Newcomer::new(config, now());
+    if spares_witnesses {
+        newcomer.spare_witnesses();
+    }
+    let outcome = driver.drive(newcomer, on_witnesses).await?;
     let context = driver.context.clone();
     context.parts.stop.spawn(driver.collect_late_replies());
     Ok(match outcome {

@@ -29,16 +29,25 @@ const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recomput
 const FEEDER_ADVICE: &str = "The room's only roomstate servers are the witnesses that this server \
     needs, so none can feed it. It must recompute the room, and follows it from then on.";
 
+/// A join to make through a server that speaks only Matrix.
+#[derive(Clone, Copy)]
+pub struct PlainJoin<'a> {
+    /// The room.
+    pub room_id: &'a RoomId,
+    /// One of our users.
+    pub user: &'a str,
+    /// The join's content, as canonical JSON.
+    pub content: &'a str,
+    /// The servers that the user has named.
+    pub contacts: &'a [ServerName],
+    /// Whether it is to fail unless the witnesses prove it, because a verified join can be had instead.
+    pub needs_proof: bool,
+}
+
 /// What joining needs of the support for servers that speak only Matrix.
 pub trait PlainJoins: Send + Sync {
     /// Has the first of the contacts that speaks only Matrix, and will, take the user's join.
-    fn begin<'a>(
-        &'a self,
-        room_id: &'a RoomId,
-        user: &'a str,
-        content: &'a str,
-        contacts: &'a [ServerName],
-    ) -> BoxFuture<'a, Result<SavedJoin, MatrixError>>;
+    fn begin<'a>(&'a self, join: PlainJoin<'a>) -> BoxFuture<'a, Result<SavedJoin, MatrixError>>;
 
     /// Fetches the history behind such a join and computes the state, however long that takes.
     fn finish<'a>(
@@ -99,7 +108,6 @@ impl NewJoin {
     async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<SavedJoin, JoinError> {
         let Self { join, user, request, earlier, .. } = self;
         let parts = &joins.parts;
-        let contacts = request.via.clone();
         let left = super::LeftBehind::by(user, &joins.rooms, &join.room_id).await?;
         let content = request.join_content()?;
         let subject = (&join.room_id, user.as_str(), content.as_str(), left);
@@ -108,40 +116,44 @@ impl NewJoin {
             earlier.as_ref().and_then(|it| it.saved()).is_some_and(|it| it.distrusts_notaries);
         let notaries_from = (settings.use_room_notaries && !distrusts_notaries)
             .then_some(settings.notaries_from_entries);
-        let (mut transactions, holders) = (None, join.holders.clone());
-        let list = |it: &_| transactions = Some(joins.members.list_transactions(&join.room_id, it));
-        let outcome = newcomer::run(parts, subject, contacts, holders, notaries_from, list).await?;
-        let beginning;
-        let mut saved = match outcome {
-            Ok(passed) => {
-                beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
-                self.save_verified(joins, SavedJoin::after_stage_1(passed)).await?
-            }
-            Err(failed)
-                if joins.rooms.context().settings.federation.plain_joins
-                    && failed.has_plain_contact() =>
+        let allows_plain = joins.rooms.context().settings.federation.plain_joins;
+        let (mut transactions, mut spares_witnesses) = (None, allows_plain);
+        let clocks = || Some(parts.witnesses.clocks());
+        let (mut saved, beginning) = loop {
+            let list =
+                |it: &_| transactions = Some(joins.members.list_transactions(&join.room_id, it));
+            let (contacts, holders) =
+                ((request.via.clone(), spares_witnesses), join.holders.clone());
+            let failed = match newcomer::run(parts, subject, contacts, holders, notaries_from, list)
+                .await?
             {
-                let joining = plain.begin(&join.room_id, user, &content, &request.via);
-                let mut saved = joining.await.map_err(JobError::from)?;
-                let verified = saved.verified_join().ok();
-                let clocks = Some(parts.witnesses.clocks());
-                beginning = verified.as_ref().and_then(|it| membership::beginning(it, clocks));
-                saved.goal = self.goal(joins, &saved.status);
-                if let Some(verified) = verified.filter(|_| saved.goal.until() < Stage::Resident) {
-                    let feeders = feeders::find(&parts.client, &verified).await;
-                    if feeders.is_empty() {
-                        saved.goal.reside_unasked();
-                        saved.status.advice = Some(FEEDER_ADVICE.into());
-                    }
-                    saved.residents.splice(..0, feeders);
+                Ok(passed) => {
+                    let beginning = membership::beginning(&passed.verified, clocks());
+                    break (
+                        self.save_verified(joins, SavedJoin::after_stage_1(passed)).await?,
+                        beginning,
+                    );
                 }
-                saved
-            }
-            Err(outcome) => {
-                return Err(JoinError::Unverifiable {
-                    user: user.clone(),
-                    outcome: outcome.into(),
-                });
+                Err(failed) if allows_plain && failed.has_plain_contact() => failed,
+                Err(failed) => {
+                    return Err(JoinError::Unverifiable {
+                        user: user.clone(),
+                        outcome: failed.into(),
+                    });
+                }
+            };
+            let (room_id, needs_proof) = (&join.room_id, failed.has_spared_witnesses);
+            let wish =
+                PlainJoin { room_id, user, content: &content, contacts: &request.via, needs_proof };
+            match plain.begin(wish).await {
+                Ok(saved) => {
+                    let verified = saved.verified_join().ok();
+                    let beginning =
+                        verified.as_ref().and_then(|it| membership::beginning(it, clocks()));
+                    break (self.with_goal_of_plain(joins, saved, verified).await, beginning);
+                }
+                Err(_) if needs_proof => spares_witnesses = false,
+                Err(error) => return Err(JobError::from(error).into()),
             }
         };
         saved.distrusts_notaries = distrusts_notaries;
@@ -175,6 +187,25 @@ impl NewJoin {
         let kept = saved.clone();
         join.store(saved).await?;
         Ok(kept)
+    }
+
+    /// A member needs a feeder beside its witnesses.
+    async fn with_goal_of_plain(
+        &self,
+        joins: &Joins,
+        mut saved: SavedJoin,
+        verified: Option<VerifiedJoin>,
+    ) -> SavedJoin {
+        saved.goal = self.goal(joins, &saved.status);
+        if let Some(verified) = verified.filter(|_| saved.goal.until() < Stage::Resident) {
+            let feeders = feeders::find(&joins.parts.client, &verified).await;
+            if feeders.is_empty() {
+                saved.goal.reside_unasked();
+                saved.status.advice = Some(FEEDER_ADVICE.into());
+            }
+            saved.residents.splice(..0, feeders);
+        }
+        saved
     }
 
     async fn save_verified(

@@ -167,6 +167,8 @@ pub struct NotJoined {
     pub refusal: Option<Refusal>,
     /// Whether most of the named contacts speak only Matrix.
     pub are_most_plain: bool,
+    /// Whether some contacts were not sent the join, so that they can prove one through a Matrix server.
+    pub has_spared_witnesses: bool,
 }
 
 impl NotJoined {

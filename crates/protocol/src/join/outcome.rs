@@ -78,7 +78,15 @@ impl Newcomer {
         let templates = self.servers.values().filter_map(|it| it.template.as_ref());
         let named = templates.flat_map(|it| it.residents.iter().take(MAX_REFERRALS));
         let residents = contacts.iter().map(|it| &it.0).chain(named).cloned().collect();
-        Some(NotJoined { contacts, maybe_saved, residents, refusal, are_most_plain })
+        let has_spared_witnesses = !self.spared().is_empty();
+        Some(NotJoined {
+            contacts,
+            maybe_saved,
+            residents,
+            refusal,
+            are_most_plain,
+            has_spared_witnesses,
+        })
     }
 
     /// A refusal with this status, if most contacts have given one and no other has offered a join.
@@ -148,10 +156,12 @@ impl Newcomer {
     /// Whether no contact offers a verified join, and the rest are not worth waiting for. A refusal comes faster
     /// than a template, so they are given as long as a request may take, or less if a plain join will do.
     fn is_no_offer_coming(&mut self) -> bool {
-        let has_hope = self.contacts().any(|(_, remote)| remote.template.is_some())
-            || self.attempts.iter().any(Attempt::is_welcomed);
+        let spared = self.spared();
+        let has_hope =
+            self.contacts().any(|(name, it)| it.template.is_some() && !spared.contains(name))
+                || self.attempts.iter().any(Attempt::is_welcomed);
         let will_plain_do = self.will_plain_join_do();
-        if has_hope || !will_plain_do && !self.is_refused_by_most() {
+        if has_hope || !will_plain_do && !(spared.is_empty() && self.is_refused_by_most()) {
             return false;
         }
         let since = *self.refused_since.get_or_insert(self.clock.now.time);
@@ -160,7 +170,7 @@ impl Newcomer {
             return self.clock.has_reached(since + timers.join_request);
         }
         let is_down = |it: &Remote| matches!(it.request.failure, Some(Failure::Unreachable(_)));
-        self.contacts().all(|(_, remote)| is_down(remote))
+        self.contacts().all(|(name, remote)| is_down(remote) || spared.contains(name))
             || self.clock.has_reached(since + timers.plain_join_after)
     }
 
@@ -178,7 +188,7 @@ impl Newcomer {
 
     /// Whether a contact speaks only Matrix, and is the user's first choice or has most others with it.
     /// Any contact can pose as such a server.
-    fn will_plain_join_do(&self) -> bool {
+    pub(super) fn will_plain_join_do(&self) -> bool {
         let is_plain =
             |name: &ServerName| self.failure_of(name).is_some_and(Failure::shows_only_matrix);
         let has_no_proof = |name: &&ServerName| {

@@ -2,6 +2,7 @@
 
 mod notaries;
 mod second_template;
+mod spared_witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -40,6 +41,7 @@ pub struct Newcomer {
     /// When most contacts had said no, or turned out to speak only Matrix.
     pub(super) refused_since: Option<Time>,
     pub(super) actions: VecDeque<Action>,
+    spares_witnesses: bool,
     is_finished: bool,
 }
 
@@ -72,6 +74,7 @@ impl Newcomer {
             history_since: None,
             refused_since: None,
             actions: VecDeque::new(),
+            spares_witnesses: false,
             is_finished: false,
         };
         for name in newcomer.config.contacts.clone() {
@@ -323,7 +326,9 @@ impl Newcomer {
             }
         }
         self.send_questions();
-        let contacts = Vec::from_iter(self.contacts().map(|(name, _)| name.clone()));
+        let mut contacts = Vec::from_iter(self.contacts().map(|(name, _)| name.clone()));
+        let spared = self.spared();
+        contacts.retain(|name| !spared.contains(name));
         for attempt in &mut self.attempts {
             contacts.iter().for_each(|name| attempt.add_sender(name, &self.config.timers));
             for (name, sender) in &mut attempt.senders {

@@ -52,6 +52,7 @@ struct World {
     witnesses: Vec<String>,
     threshold: usize,
     earlier_joins: Vec<Pdu>,
+    spares_witnesses: bool,
 }
 
 /// What came of a join.
@@ -149,6 +150,9 @@ impl World {
             random: Random::seed_from_u64(1),
         };
         let (mut newcomer, mut ms) = (Newcomer::new(config, START), 0);
+        if self.spares_witnesses {
+            newcomer.spare_witnesses();
+        }
         let (mut coming, mut recorded) = (Vec::new(), self.earlier_joins.clone());
         let (mut joins, mut sent, mut histories) = (BTreeMap::new(), BTreeMap::new(), 0);
         loop {
@@ -667,6 +671,25 @@ fn a_plain_join_waits_for_no_contact_that_is_down_or_beyond_a_gap_and_briefly_fo
     assert_eq!(far.run().sender(), "far");
     let second = World::with_witnesses().contact("far", honest(3000)).contact("plain", plain());
     assert_eq!(second.run().sender(), "far");
+}
+
+#[test]
+fn a_needed_witness_is_sent_the_join_only_if_no_matrix_server_is_the_first_choice() {
+    let run = |first: Script, witness: Script, threshold| {
+        let world = World { threshold, spares_witnesses: true, ..World::default() };
+        let world = world.witness("w1", honest(10)).witness("w2", honest(10));
+        world.server("helper", honest(10)).contact("first", first).contact("w1", witness).run()
+    };
+    let plain = || failing(Failure::OnlyMatrix, honest(100));
+    let spared = run(plain(), honest(10), 2);
+    assert!(spared.ms < 200 && !spared.sent.contains_key("w1"), "{}", spared.ms);
+    assert!(spared.outcome.is_err_and(|it| it.has_spared_witnesses && it.has_plain_contact()));
+
+    assert_eq!(run(plain(), honest(10), 1).sender(), "w1");
+    assert_eq!(run(plain(), Script { names: vec!["helper"], ..honest(10) }, 2).sender(), "helper");
+    assert_eq!(run(honest(100), honest(10), 2).sender(), "first");
+    assert_eq!(run(failing(refusal(403), honest(100)), honest(10), 2).sender(), "w1");
+    assert_eq!(run(failing(Failure::TimedOut, honest(0)), honest(10), 2).sender(), "w1");
 }
 
 #[test]

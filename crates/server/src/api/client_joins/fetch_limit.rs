@@ -69,19 +69,19 @@ async fn enforce(server: Arc<Server>, limit: Arc<u64>, room_id: RoomId) {
             continue;
         }
         tracing::warn!(room = %room_id, status.user, "a join is over `client.fetched_events`, and is given up");
+        let (via, user) = ([vec![status.sender], residents].concat(), &status.user);
+        // Once the join is forgotten, nothing else would remember that its user has to leave.
+        let owing = || owe_leave(&server.matrix, (&room_id, user), status.event_id, via.clone());
+        while let Some(pause) = owing().await.err().and_then(|it| it.retry_after()) {
+            tokio::time::sleep(pause).await;
+        }
         // Only the disk can fail here, and that stops the server.
         let _ = store(&server, &room_id, Some(size)).await;
         let _ = server.joins.forget(&room_id).await;
-        let (via, user) = ([vec![status.sender], residents].concat(), &status.user);
         let leaving =
             change_through(&server.matrix, &via, &room_id, user, Change::Leave, "{}", None);
         if let Err(error) = leaving.await {
             tracing::warn!(room = %room_id, user, %error, "other servers still list the user");
-            let owing =
-                || owe_leave(&server.matrix, (&room_id, user), status.event_id, via.clone());
-            while let Some(pause) = owing().await.err().and_then(|it| it.retry_after()) {
-                tokio::time::sleep(pause).await;
-            }
         }
         return;
     }
