@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use roomstate_certificate::Freshness;
 use roomstate_event::{EventId, RoomId, ServerName};
-use roomstate_federation::{MatrixError, Signed, now, now_ms};
+use roomstate_federation::{MatrixError, Signed, now};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::quiet::{Answer, Finding, MAX_CHANGES, Question, SignedAnswer};
@@ -98,7 +98,8 @@ pub(super) async fn serve(
     .await?;
     list.ask_loaded_rooms(&asker).await;
     let rooms = list.conclude(&asker);
-    let answer = Answer { rooms, listed: list.entries.len(), unix_ms: now_ms() as u64 };
+    let unix_ms = feeds.rooms.context().witness_clock.at(now().time).unix_ms as u64;
+    let answer = Answer { rooms, listed: list.entries.len(), unix_ms };
     let answer = SignedAnswer::new(answer, &asker.name, &question, feeds.client.signing_key());
     feeds.quiet_lists.keep(asker.name, list);
 

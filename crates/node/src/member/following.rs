@@ -12,8 +12,7 @@ use rand::seq::SliceRandom;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Finding, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified,
-    verify,
+    At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
@@ -174,14 +173,12 @@ async fn keep_following(member: &Member) -> Vec<Vec<EventId>> {
 }
 
 impl Member {
-    /// Finds out what it takes for the signers of a refused update to count next time.
-    fn look_into(&self, signers: BTreeSet<ServerName>, update: &Finding) {
-        let clocks = self.services.witnesses.clocks();
-        for witness in signers.iter().filter(|signer| !clocks.knows(signer)).cloned() {
+    /// Asks those signers of an update for their time whose signatures cannot be read without that.
+    fn read_clocks_of(&self, signatures: &[StatementSignature]) {
+        for witness in self.services.witnesses.clocks_to_read(signatures, &self.policy) {
             let member = self.clone();
             self.spawn(async move { drop(learn_clock(&member, witness).await) });
         }
-        self.look_for_ban_holders(signers, update);
     }
 
     /// Whether a new frame cites events that neither it nor the timeline has. The way from an entry to a
@@ -492,6 +489,7 @@ async fn try_to_take(
     mut checked: Checked,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<bool, Miss> {
+    member.read_clocks_of(&checked.signatures);
     let (finding, frame) = (&checked.verified.finding, &mut checked.frame);
     if !frame.forbidden.is_empty() && member.has_holes(frame, &checked.verified.seals).await? {
         let forbidden = std::mem::take(&mut frame.forbidden).into_iter();
@@ -524,7 +522,7 @@ async fn try_to_take(
     let age = member.write(take).await?;
     tracing::debug!(%feeder, events, ?age, "an update has been checked");
     if age.is_none() {
-        member.look_into(signers, &update);
+        member.look_for_ban_holders(signers, &update);
     }
     if let Some(age) = age {
         member.contacts.lock().lacks_witnesses = false;

@@ -10,6 +10,7 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Account, Budget, Cost};
+use roomstate_protocol::witness::SteadyClock;
 use roomstate_store::{Folder, Loss, Losses, PartialRooms, RoomFiles, Store};
 use tokio::sync::Semaphore;
 
@@ -68,6 +69,8 @@ pub struct Context {
     pub(crate) policy_requests: PolicyRequests,
     /// What this server has refused as a resident, or as a member that has become one since.
     pub(crate) refusals: crate::refusals::Refusals,
+    /// The clock of the times that this server signs as a witness.
+    pub(crate) witness_clock: SteadyClock,
     /// Whom each room has heard.
     pub hearings: Hearings,
     /// What `/metrics` reports.
@@ -160,6 +163,7 @@ impl Context {
             keys,
             allowance,
             policy_requests: PolicyRequests::new(client.clone(), stop.clone()),
+            witness_clock: SteadyClock::new(now()),
             hearings: Hearings::default(),
             metrics,
             stop,

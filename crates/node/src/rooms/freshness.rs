@@ -2,8 +2,8 @@
 
 use roomstate_certificate::{At, Freshness, Statement};
 use roomstate_federation::now;
-use roomstate_protocol::Timers;
-use roomstate_protocol::witness::{Dag, RecentParents, present};
+use roomstate_protocol::witness::{Dag, RecentParents, SteadyClock, present};
+use roomstate_protocol::{Now, Timers};
 use roomstate_room::{Position, Room};
 use roomstate_store::Database;
 
@@ -24,6 +24,8 @@ pub struct Observation {
     pub(super) is_overdue: bool,
     /// How many of the newest events they do not descend from.
     pub behind: usize,
+    /// The present, by the clock of those times.
+    pub unix_ms: u64,
 }
 
 struct Positions<'a>(&'a Room<Database>);
@@ -36,7 +38,7 @@ impl Dag for Positions<'_> {
 
 /// Notes when a room's newest events came, and from time to time its parents.
 pub(super) fn note_arrivals(room: &mut LiveRoom) {
-    let (now, end) = (now(), room.end());
+    let (now, end) = (witness_now(room), room.end());
     recent_parents(room).note_end(end, now, &Timers::DEFAULT);
     if recent_parents(room).is_snapshot_due(now, &Timers::DEFAULT)
         && let Ok(own) = OwnView::of(room)
@@ -67,9 +69,10 @@ pub(crate) fn observe(
     let in_use = room.present().events_in_use();
     Ok(Observation {
         statement,
-        freshness: if is_overdue { as_overdue(freshness) } else { freshness },
+        freshness: if is_overdue { as_overdue(freshness, witness_now(room)) } else { freshness },
         is_overdue,
         behind: count_behind(positions, in_use, |it| room.parents_at(it)),
+        unix_ms: witness_now(room).unix_ms as u64,
     })
 }
 
@@ -80,20 +83,26 @@ pub(crate) fn observe(
 /// since a member could then never move to another feeder's heads.
 fn are_overdue(room: &mut LiveRoom, heads: &[Position]) -> Result<bool, JobError> {
     let oldest = room.present().overdue_extremity(heads);
-    if oldest.is_none_or(|tip| recent_parents(room).received_ms(tip) > due_ms()) {
+    let due_ms = due_ms(witness_now(room));
+    if oldest.is_none_or(|tip| recent_parents(room).received_ms(tip) > due_ms) {
         return Ok(false);
     }
     room.present().note_feed();
     Ok(!room.present().can_merge()?)
 }
 
-pub(super) fn as_overdue(times: Freshness) -> Freshness {
-    Freshness { complete_until_ms: times.complete_until_ms.min(due_ms()), ..times }
+pub(super) fn as_overdue(times: Freshness, now: Now) -> Freshness {
+    Freshness { complete_until_ms: times.complete_until_ms.min(due_ms(now)), ..times }
 }
 
-fn due_ms() -> u64 {
+/// The present by the clock that this server signs with.
+fn witness_now(room: &LiveRoom) -> Now {
+    room.context.witness_clock.at(now().time)
+}
+
+fn due_ms(now: Now) -> u64 {
     let timers = &Timers::DEFAULT;
-    present(now(), timers).saturating_sub(timers.parents.longest_left_out.as_millis() as u64)
+    present(now, timers).saturating_sub(timers.parents.longest_left_out.as_millis() as u64)
 }
 
 /// How many of the newest events `in_use` are neither at `positions` nor ancestors of those. The far
@@ -128,16 +137,21 @@ pub(super) struct OwnView {
     parents: Vec<Position>,
     /// The restrictions in force that are not merged, or that came after the last snapshot.
     restrictions: Vec<Position>,
+    clock: SteadyClock,
 }
 
 impl OwnView {
+    pub fn now(&self) -> Now {
+        self.clock.at(now().time)
+    }
+
     pub fn freshness(
         &self,
         recent: &RecentParents,
         dag: &impl Dag,
         heads: &[Position],
     ) -> Freshness {
-        let present_ms = present(now(), &Timers::DEFAULT);
+        let present_ms = present(self.now(), &Timers::DEFAULT);
         recent.freshness(dag, heads, (&self.parents, &self.restrictions), present_ms)
     }
 
@@ -148,6 +162,10 @@ impl OwnView {
         let state = room.state_after(&parents)?;
         let new = recent_parents(room).first_new().until(room.end());
         restrictions.extend(new.filter(|&it| room.is_restriction_in(state, it)));
-        Ok(Self { parents: room.positions(&parents), restrictions })
+        Ok(Self {
+            parents: room.positions(&parents),
+            restrictions,
+            clock: room.context.witness_clock,
+        })
     }
 }

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
-use roomstate_certificate::{At, JoinProof, Policy, Seals, Signed, Statement};
+use roomstate_certificate::{At, JoinProof, Policy, Seals, Signed, Statement, StatementSignature};
 use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{
     Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
 };
-use roomstate_protocol::{Now, Time};
+use roomstate_protocol::{Now, Time, Timers};
 
 use super::Convictions;
 use crate::keys::RoomKeys;
@@ -268,6 +268,15 @@ impl WitnessClient {
     /// Notes what a witness's clock showed between a question and its reply.
     pub(crate) fn learn_clock(&self, witness: &str, unix_ms: u64, asked: Time, received: Now) {
         self.clocks.write().learn(witness, unix_ms, asked, received);
+    }
+
+    /// Those signers of a member's update that it should [ask for their time](Clocks::examine).
+    pub(crate) fn clocks_to_read(
+        &self,
+        signatures: &[StatementSignature],
+        policy: &Policy,
+    ) -> Vec<ServerName> {
+        self.clocks.write().examine(signatures, policy.witnesses(), now().time, &Timers::DEFAULT)
     }
 
     /// The clocks of the witnesses that this server has asked, for reading the times they sign.

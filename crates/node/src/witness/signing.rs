@@ -8,7 +8,7 @@ use roomstate_certificate::{
     At, Freshness, MAX_SEALS, SealsSignature, Signed, SignedAttestation, Statement,
 };
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
-use roomstate_federation::{ClientAddress, now, now_ms};
+use roomstate_federation::{ClientAddress, now};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::witness::{
     COSTLY_FEED_MERGE, Load, MAX_QUESTION_HEADS, Question, TimeShare, WitnessReply,
@@ -84,7 +84,7 @@ impl Witness {
             Question::Feed { unmerged, .. } => Some(unmerged.clone()),
             Question::Event(_) | Question::Heads(_) => None,
         };
-        let Observation { statement, freshness, behind, .. } =
+        let Observation { statement, freshness, behind, unix_ms, .. } =
             self.observe_for(payer, room, question.into(), unmerged.is_some()).await?;
         // A witness in demand turns readers of history away, and anybody can ask it. So only
         // questions like a newcomer's count.
@@ -95,7 +95,7 @@ impl Witness {
             unmerged: self.sign_seals(room, unmerged.unwrap_or_default()).await?.map(Box::new),
             signed: self.sign(statement, freshness),
             behind,
-            unix_ms: now_ms() as u64,
+            unix_ms,
         })
     }
 

@@ -10,7 +10,7 @@ mod wire;
 
 pub use self::disagreement::accusations;
 pub use self::disputes::{Declined, DisputeBudget};
-pub use self::freshness::{Age, Clocks};
+pub use self::freshness::{Age, Clocks, SteadyClock};
 pub use self::load::Load;
 pub use self::recent_parents::{Dag, RecentParents, present};
 pub use self::time_share::{COSTLY_FEED_MERGE, TimeShare};

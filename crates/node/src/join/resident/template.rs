@@ -147,7 +147,8 @@ fn on_signed_parents(
     let SignedParents { parents, statements } =
         kept_statements(room).lock().for_template(query, &context.settings.name, now, timers)?;
     let positions: Vec<_> = parents.iter().map(|id| room.position(id)).collect::<Option<_>>()?;
-    if freshness_of(room, &positions).ok()?.restrictions_until_ms < present(now, timers) {
+    let present_ms = present(context.witness_clock.at(now.time), timers);
+    if freshness_of(room, &positions).ok()?.restrictions_until_ms < present_ms {
         return None;
     }
     room.present().check_acl(roomstate_event::server_of(&draft.sender)?).ok()?;

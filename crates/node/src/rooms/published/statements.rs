@@ -110,9 +110,10 @@ impl Published {
         let freshness = own.freshness(recent_parents, &walk, positions);
         let observation = Observation {
             statement: answer.statement.clone(),
-            freshness: if *is_overdue { as_overdue(freshness) } else { freshness },
+            freshness: if *is_overdue { as_overdue(freshness, own.now()) } else { freshness },
             is_overdue: *is_overdue,
             behind: count_behind(positions, self.events_in_use, |it| walk.parents(it)),
+            unix_ms: own.now().unix_ms as u64,
         };
         (!walk.has_left.get()).then_some(observation)
     }

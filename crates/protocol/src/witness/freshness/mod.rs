@@ -1,4 +1,8 @@
 //! How fresh a state is, by the times that its witnesses have signed.
+//!
+//! Any server's wall clock may be set while it runs. So a witness signs by a [`SteadyClock`], and
+//! a reader keeps its [`Clocks`] against its own monotonic clock. A witness's clock then changes
+//! only when it restarts, and a signature from the future shows that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,16 +10,28 @@ use std::time::Duration;
 use roomstate_certificate::{Freshness, StatementSignature};
 use roomstate_event::ServerName;
 
-use crate::{Now, Time};
+use crate::{Now, Time, Timers};
 
 /// A reading that is off by no more than this may be due to rounding or drift.
 const SLACK_MS: i64 = 5;
+/// A signed time may lie this far in the future before its witness's clock must be read again.
+const FUTURE_SLACK_MS: i64 = 250;
 
-/// How far each witness's clock is ahead of ours. A witness that we have never asked ourselves is
-/// taken to have our time.
+/// The clock by which a witness signs: the wall clock at its start, and the time that has passed since.
+#[derive(Clone, Copy, Debug)]
+pub struct SteadyClock {
+    start: Now,
+}
+
+/// What each witness's clock showed when our monotonic clock began. A witness that we have never
+/// asked ourselves is taken to have our wall clock's time.
 #[derive(Clone, Debug, Default)]
 pub struct Clocks {
-    ahead_ms: BTreeMap<ServerName, i64>,
+    at_zero_ms: BTreeMap<ServerName, i64>,
+    /// The witnesses that have signed a time in the future since they were last asked, and when we saw that.
+    outrun_at: BTreeMap<ServerName, Time>,
+    /// When [`Clocks::examine`] last named each witness.
+    named_at: BTreeMap<ServerName, Time>,
 }
 
 /// How long ago a state was last known to be up to date. [`Duration::MAX`] means "not known".
@@ -38,21 +54,60 @@ impl Age {
     }
 }
 
+impl SteadyClock {
+    /// A clock that shows the wall clock's time now.
+    pub fn new(start: Now) -> Self {
+        Self { start }
+    }
+
+    /// The present by this clock.
+    pub fn at(&self, time: Time) -> Now {
+        Now { time, ..self.start + time.since(self.start.time) }
+    }
+}
+
 impl Clocks {
-    /// Whether a witness has been asked.
+    /// Whether a witness has been asked, and has signed nothing since that contradicts its answer.
     pub fn knows(&self, witness: &str) -> bool {
-        self.ahead_ms.contains_key(witness)
+        self.at_zero_ms.contains_key(witness) && !self.outrun_at.contains_key(witness)
     }
 
     /// Takes each of these witnesses that has not been asked to be as far ahead as any that has,
     /// since it may be our own clock that is slow. Returns false if none has been asked.
     pub fn assume_the_worst_of(&mut self, witnesses: &BTreeSet<ServerName>) -> bool {
-        let known = witnesses.iter().filter_map(|name| self.ahead_ms.get(name));
-        let Some(&most_ms) = known.max() else { return false };
+        let Some(most_ms) = self.furthest_ahead(witnesses) else { return false };
         for name in witnesses {
-            self.ahead_ms.entry(name.clone()).or_insert(most_ms);
+            self.at_zero_ms.entry(name.clone()).or_insert(most_ms);
         }
         true
+    }
+
+    /// Takes in good signatures that somebody has passed on from some of our `witnesses`, and
+    /// returns those signers that should be asked for their time now.
+    ///
+    /// One that has signed a time in the future gives no age until it has answered. Otherwise that
+    /// time would pass for the present when our reading of its clock gets there.
+    pub fn examine(
+        &mut self,
+        signatures: &[StatementSignature],
+        witnesses: &BTreeSet<ServerName>,
+        now: Time,
+        timers: &Timers,
+    ) -> Vec<ServerName> {
+        let (assumed_ms, mut due) = (self.furthest_ahead(witnesses), Vec::new());
+        for signature in signatures {
+            let Some(witness) = witnesses.get(signature.server.as_str()) else { continue };
+            let at_zero_ms = self.at_zero_ms.get(witness).copied().or(assumed_ms);
+            if at_zero_ms.is_some_and(|it| is_in_future(signature, shown_at(it, now))) {
+                self.outrun_at.entry(witness.clone()).or_insert(now);
+            }
+            let has_rested = |at: &Time| now.since(*at) >= timers.feed.member_stale;
+            if !self.knows(witness) && self.named_at.get(witness).is_none_or(has_rested) {
+                self.named_at.insert(witness.clone(), now);
+                due.push(witness.clone());
+            }
+        }
+        due
     }
 
     /// Notes the time that a witness has given in a reply to our own question, which was sent at
@@ -62,12 +117,17 @@ impl Clocks {
     /// believed stays if it fits. Otherwise the earliest moment is assumed, since that can only make
     /// a state look older than it is.
     pub fn learn(&mut self, witness: &str, its_unix_ms: u64, asked: Time, now: Now) {
-        let least = signed(its_unix_ms).saturating_sub(now.unix_ms);
-        let most = least.saturating_add(now.since(asked).as_millis() as i64);
-        let ahead_ms = self.ahead_ms.entry(witness.into()).or_insert(0);
+        let at_zero = |unix_ms: i64, time: Time| unix_ms.saturating_sub(shown_at(0, time));
+        let [least, most] = [now.time, asked].map(|it| at_zero(signed(its_unix_ms), it));
+        let was_outrun = self.outrun_at.get(witness).is_some_and(|at| *at <= asked);
+        if was_outrun {
+            self.outrun_at.remove(witness);
+        }
+        let ours_ms = at_zero(now.unix_ms, now.time);
+        let believed_ms = self.at_zero_ms.entry(witness.into()).or_insert(ours_ms);
         let fitting = least.saturating_sub(SLACK_MS)..=most.saturating_add(SLACK_MS);
-        if !fitting.contains(ahead_ms) {
-            *ahead_ms = most;
+        if was_outrun || !fitting.contains(believed_ms) {
+            *believed_ms = most;
         }
     }
 
@@ -100,10 +160,17 @@ impl Clocks {
         }
     }
 
-    /// The age that one signature gives, read by its witness's clock.
+    /// The age that one signature gives, read by its witness's clock. It is unknown if that
+    /// clock has yet to get there.
     pub fn age_of(&self, signature: &StatementSignature, now: Now) -> Age {
-        let ahead_ms = self.ahead_ms.get(signature.server.as_str()).copied().unwrap_or(0);
-        let its_now_ms = now.unix_ms.saturating_add(ahead_ms);
+        let witness = signature.server.as_str();
+        let read_ms = self.at_zero_ms.get(witness).map(|it| shown_at(*it, now.time));
+        if self.outrun_at.contains_key(witness)
+            || read_ms.is_some_and(|it| is_in_future(signature, it))
+        {
+            return Age::UNKNOWN;
+        }
+        let its_now_ms = read_ms.unwrap_or(now.unix_ms);
         let since = |until_ms| match until_ms {
             0 => Duration::MAX,
             _ => Duration::from_millis(its_now_ms.saturating_sub(signed(until_ms)).max(0) as u64),
@@ -111,11 +178,28 @@ impl Clocks {
         let Freshness { complete_until_ms, restrictions_until_ms } = signature.freshness;
         Age { complete: since(complete_until_ms), restrictions: since(restrictions_until_ms) }
     }
+
+    fn furthest_ahead(&self, witnesses: &BTreeSet<ServerName>) -> Option<i64> {
+        witnesses.iter().filter_map(|name| self.at_zero_ms.get(name)).max().copied()
+    }
+}
+
+fn shown_at(at_zero_ms: i64, time: Time) -> i64 {
+    at_zero_ms.saturating_add(time.since(Time::ZERO).as_millis() as i64)
+}
+
+fn is_in_future(signature: &StatementSignature, its_now_ms: i64) -> bool {
+    let Freshness { complete_until_ms, restrictions_until_ms } = signature.freshness;
+    signed(complete_until_ms.max(restrictions_until_ms))
+        > its_now_ms.saturating_add(FUTURE_SLACK_MS)
 }
 
 fn signed(unix_ms: u64) -> i64 {
     i64::try_from(unix_ms).unwrap_or(i64::MAX)
 }
+
+#[cfg(test)]
+mod model;
 
 #[cfg(test)]
 mod tests {
