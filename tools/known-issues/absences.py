@@ -22,24 +22,22 @@ class FarSide(Room):
         self.links.cut_off(self.member, self.feeder, self.witnesses[1])
         time.sleep(1)
 
-    def vanish(self, event, patience_s=20):
-        """Those two go for good, once the member has the signature of an event, or has had time to get that."""
-        signatures = self.feeder.ok("an event", in_room(self.id, f"events/{escape(event)}")).json["signatures"]
-        within(patience_s, lambda: files_with(self.member, *signatures[self.feeder.name].values()))
+    def vanish(self):
+        """Those two go for good."""
         self.feeder.kill()
         self.witnesses[1].kill()
 
 
-def follow_after_a_vanished_ban(messages_before, patience_s=20):
+def follow_after_a_vanished_ban(messages_before):
     room = FarSide()
     member, feeder = room.member, room.feeder
     with set_up():
         for _ in range(messages_before):
             feeder.say(room.id)
         user, membership = f"@other:{feeder.name}", "join" if CONTROL else "ban"
-        change = feeder.set_membership(room.id, user, membership)
+        feeder.set_membership(room.id, user, membership)
         eventually(40, lambda: require(member.membership(room.id, user) == membership, f"the member lacks the {membership}"))
-        room.vanish(change, patience_s)
+        room.vanish()
     member.kill()
     member.start()
     room.links.heal()
@@ -56,11 +54,7 @@ def vanished_ban_pins_no_restarted_member():
     follow_after_a_vanished_ban(0)
 
 
-def ban_that_vanishes_within_three_seconds_pins_no_restarted_member():
-    """The same, but they go after three seconds at most. That races with the member's copy."""
-    follow_after_a_vanished_ban(0, patience_s=3)
-
-
+@must_hold
 def vanished_ban_on_a_long_branch_pins_no_restarted_member():
     """The same, but 120 messages have vanished with the ban."""
     follow_after_a_vanished_ban(120)
@@ -79,7 +73,7 @@ def member_talks_on_although_its_state_event_s_parent_has_vanished():
         if CONTROL:
             room.links.heal()
             require_alike(room.residents, room.id, topic, 60)
-        room.vanish(last)
+        room.vanish()
     room.links.heal()
     require(within(60, lambda: room.admin.state(room.id, topic).status == 200), "after 60 s the room lacks the acknowledged topic")
     require_alike([room.admin], room.id, member.say(room.id, patience=30))
@@ -120,5 +114,5 @@ def lying_contact_has_no_sound_join_withdrawn():
     throughout(50, check)
 
 
-run([vanished_ban_pins_no_restarted_member, ban_that_vanishes_within_three_seconds_pins_no_restarted_member, vanished_ban_on_a_long_branch_pins_no_restarted_member,
+run([vanished_ban_pins_no_restarted_member, vanished_ban_on_a_long_branch_pins_no_restarted_member,
      member_talks_on_although_its_state_event_s_parent_has_vanished, lying_contact_has_no_sound_join_withdrawn], seconds=200)

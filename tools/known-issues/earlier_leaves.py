@@ -1,4 +1,4 @@
-"""A member's spare copies, in a room whose users come and go."""
+"""A member that passes on a vanished ban, in a room whose users come and go."""
 import time
 
 from lib.federation import in_room, require_alike

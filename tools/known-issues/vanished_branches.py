@@ -1,9 +1,11 @@
 """A branch vanishes with its only holders, after a member has moved to it."""
 import time
 
+import lib.members
 from lib.federation import in_room, require_alike
 from lib.joins import NotarisedRoom
 from lib.members import Front, Room
+from lib.operating import Upgraded
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 
@@ -26,6 +28,7 @@ def follow_after_a_vanished_ban(room, member, membership="ban"):
         time.sleep(20)
         for server in feeder, room.witnesses[1], member:
             server.kill()
+    member.is_upgraded = not CONTROL
     member.start()
     room.links.heal()
     event = room.admin.say(room.id)
@@ -34,6 +37,7 @@ def follow_after_a_vanished_ban(room, member, membership="ban"):
     member.say(room.id, patience=20)
 
 
+@must_hold
 def vanished_ban_pins_no_member_of_notaries():
     """A member without witnesses of its own moves to a ban that only one notary and its feeder have. Both vanish 20 s later. After
     a restart it must follow the other two notaries. In the control it moves to a join."""
@@ -42,28 +46,20 @@ def vanished_ban_pins_no_member_of_notaries():
 
 
 @must_hold
-def vanished_ban_pins_no_member_whose_first_copy_has_failed():
-    """The same with a threshold of one of three witnesses. Each holder is too busy for `backfill` for five seconds. In the control none is."""
-    follow_beside_busy_holders(5)
-
-
 def vanished_ban_pins_no_member_without_a_copy():
-    """The same, but they are too busy until they vanish."""
-    follow_beside_busy_holders(240)
-
-
-def follow_beside_busy_holders(busy_s):
+    """The same with a threshold of one of three witnesses. Each holder is too busy for `backfill` until it vanishes. In the control none is."""
     room = Room("F G")
-    member, first = room.newcomer(["--threshold=1"]), {}
+    member = room.newcomer(["--threshold=1"])
 
     def meddle(endpoint, *_):
-        if endpoint.startswith(("!", "%21")) and not CONTROL and time.monotonic() < first.setdefault("at", time.monotonic()) + busy_s:
+        if endpoint.startswith(("!", "%21")) and not CONTROL:
             return 429, b'{"errcode":"M_LIMIT_EXCEEDED","error":"busy","retry_after_ms":1000}'
     for server in room.others[0], room.witnesses[1]:
         Front(room.links, member, server).meddle = meddle
     follow_after_a_vanished_ban(room, member)
 
 
+@must_hold
 def member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished():
     """A member without witnesses of its own sets the topic after a message that only one notary and its feeder have. Both vanish
     20 s later. It must get the acknowledged topic into the room, and talk on. In the control the partition heals first."""
@@ -83,5 +79,18 @@ def member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished()
     require_alike([room.admin], room.id, member.say(room.id, patience=30))
 
 
-run([vanished_ban_pins_no_member_of_notaries, vanished_ban_pins_no_member_whose_first_copy_has_failed,
+@must_hold
+def upgraded_member_passes_on_a_vanished_ban():
+    """All servers run e11930f4, whose members store no signatures in their timelines, but fetch spare copies of such a ban. The member is
+    upgraded after the holders have vanished. In the control it is not."""
+    class Earlier(Upgraded):
+        earlier = "ROOMSTATE_E11930F4_BIN"
+
+    lib.members.Server = Earlier
+    room = Room("F G")
+    member = room.newcomer(["--threshold=1"])
+    follow_after_a_vanished_ban(room, member)
+
+
+run([vanished_ban_pins_no_member_of_notaries, upgraded_member_passes_on_a_vanished_ban,
      vanished_ban_pins_no_member_without_a_copy, member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished], seconds=240)

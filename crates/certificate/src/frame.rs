@@ -3,6 +3,8 @@
 //! A frame has each event with the [`Record`] that its seal is the hash of. A record names the
 //! seals of the event's `prev_events`, so one trusted seal proves the verdicts of all the events
 //! below it. No step is taken, and no signature on an event is checked: the witnesses did both.
+//! The events keep their signatures all the same, so that a member can pass on a branch whose
+//! other holders have vanished.
 //!
 //! A frame also proves a few entries of the current state, which decide what a user is shown.
 //! It is complete in itself, so a resident packs it once for all its members.
@@ -29,7 +31,7 @@ pub const MAX_BYTES: usize = 256 << 10;
 pub const MAX_EVENTS: usize = 1024;
 
 /// Roughly what an event takes besides its content, and what the proof of one entry takes.
-const BYTES_PER_EVENT: usize = 280;
+const BYTES_PER_EVENT: usize = 380;
 const BYTES_PER_ENTRY: usize = 800;
 
 /// The room and the state that a frame is judged against.
@@ -59,13 +61,20 @@ pub enum Age {
 /// An event with what its seal is the hash of.
 #[derive(Clone, Debug)]
 pub struct SealedEvent {
-    /// The event, without signatures.
+    /// The event, without unchecked signatures.
     pub pdu: Pdu,
     /// Its verdict, the state before it, and its parents' seals.
     pub record: Record,
     /// Whether a user should see it: it is accepted, and the current state does not hide it.
     pub is_shown: bool,
+    /// The signatures that it came with.
+    pub signatures: UncheckedSignatures,
 }
+
+/// An event's signatures, as a resident has given them. Nothing proves them, so they are kept apart
+/// from the event, and serve only to [pass it on](SealedEvent::signed_copy).
+#[derive(Clone, Debug, Default)]
+pub struct UncheckedSignatures(Vec<(String, String, [u8; 64])>);
 
 /// What a frame has proven.
 #[derive(Clone, Debug)]
@@ -90,11 +99,39 @@ impl Age {
     }
 }
 
+impl UncheckedSignatures {
+    /// Those of a copy.
+    pub fn of(copy: &Pdu) -> Self {
+        Self(copy.signatures().map(|it| (it.server.into(), it.key_id.into(), *it.bytes)).collect())
+    }
+
+    /// Whether there are none, as for an event that an earlier version has stored.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl SealedEvent {
+    /// An event that is not shown, from any copy of it.
+    pub fn new(copy: Pdu, record: Record) -> Self {
+        let signatures = UncheckedSignatures::of(&copy);
+        Self { pdu: copy.retain_signatures(|_, _| false), record, is_shown: false, signatures }
+    }
+
+    /// The event with its signatures, for a server that checks them. It has none if they make it too
+    /// large to be read, as those of a padded redacted copy could.
+    pub fn signed_copy(&self) -> Pdu {
+        let sign = |copy: Pdu, (server, key_id, bytes): &(String, String, _)| {
+            copy.with_signature(server, key_id, *bytes)
+        };
+        let copy = self.signatures.0.iter().fold(self.pdu.clone(), sign);
+        if copy.check_size().is_ok() { copy } else { self.pdu.clone() }
+    }
+
     /// The form in which a member stores it.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Encoder::after(vec![self.is_shown.into()]);
-        out.event(&self.pdu);
+        out.event(&self.signed_copy());
         out.record(&self.record);
         out.out
     }
@@ -104,7 +141,7 @@ impl SealedEvent {
         let mut input = Decoder::new(bytes);
         let (is_shown, pdu, record) = (input.flag()?, input.event(room)?, input.record()?);
         input.input.finish()?;
-        Ok(Self { pdu, record, is_shown })
+        Ok(Self { is_shown, ..Self::new(pdu, record) })
     }
 }
 
@@ -116,13 +153,12 @@ pub fn is_message(pdu: &Pdu) -> bool {
 /// Packs `events`, which are in order with ancestors first. The `source` has their records and the
 /// current state. The result may be larger than [`MAX_BYTES`], and must then not be sent.
 pub fn pack(context: Context, events: &[Pdu], source: &mut dyn Source) -> Result<Vec<u8>, Invalid> {
-    let unsigned = events.iter().map(|pdu| pdu.clone().retain_signatures(|_, _| false));
-    let sealed = with_records(unsigned, source)?;
+    let sealed = with_records(events, source)?;
     let mut recorder = Recorder { source, transcript: Transcript::default() };
     let frame = judge(context, sealed, &mut recorder, true)?;
     let mut out = Encoder::after(Kind::Frame.prefix());
     out.list(&frame.events, |out, event| {
-        out.event(&event.pdu);
+        out.event(&event.signed_copy());
         out.record(&event.record);
     });
     recorder.transcript.write(&mut out);
@@ -130,12 +166,15 @@ pub fn pack(context: Context, events: &[Pdu], source: &mut dyn Source) -> Result
 }
 
 /// What a member would make of a frame of these events, for a server that holds the whole room.
+/// It has checked their signatures, so they keep those.
 pub fn judge_locally(
     context: Context,
     events: &[Pdu],
     source: &mut dyn Source,
 ) -> Result<Frame, Invalid> {
-    judge(context, with_records(events.iter().cloned(), source)?, source, false)
+    let mut frame = judge(context, with_records(events, source)?, source, false)?;
+    frame.events.iter_mut().zip(events).for_each(|(event, checked)| event.pdu = checked.clone());
+    Ok(frame)
 }
 
 /// Checks a frame, each of whose events must be in `trusted` or an ancestor of one that is.
@@ -145,8 +184,7 @@ pub fn verify(bytes: &[u8], context: Context, trusted: &[Link]) -> Result<Frame,
     let events: Vec<SealedEvent> = input.list(MAX_EVENTS, |input| {
         let (pdu, record) = (input.event(&room)?, input.record()?);
         require(record.id == pdu.id(), "a record belongs to another event")?;
-        require(pdu.signatures().len() == 0, "an event in a frame has a signature")?;
-        Ok(SealedEvent { pdu, record, is_shown: false })
+        Ok(SealedEvent::new(pdu, record))
     })?;
     let mut transcript = Transcript::read(input, &room)?;
     input.input.finish()?;
@@ -165,15 +203,12 @@ pub fn verify(bytes: &[u8], context: Context, trusted: &[Link]) -> Result<Frame,
     transcript.check_all_read().map(|()| frame)
 }
 
-fn with_records(
-    events: impl Iterator<Item = Pdu>,
-    source: &mut dyn Source,
-) -> Result<Vec<SealedEvent>, Invalid> {
-    let seal = |pdu: Pdu| match source.record(&pdu.id()) {
-        Some(record) => Ok(SealedEvent { pdu, record, is_shown: false }),
+fn with_records(events: &[Pdu], source: &mut dyn Source) -> Result<Vec<SealedEvent>, Invalid> {
+    let seal = |pdu: &Pdu| match source.record(&pdu.id()) {
+        Some(record) => Ok(SealedEvent::new(pdu.clone(), record)),
         None => Err(Invalid::Incomplete(format!("the record of {}", pdu.id()))),
     };
-    events.map(seal).collect()
+    events.iter().map(seal).collect()
 }
 
 /// Decides which events are shown. The prover runs this too, to find out what it must prove.

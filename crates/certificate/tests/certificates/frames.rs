@@ -65,6 +65,10 @@ fn a_frame_has_exactly_the_events_that_the_member_lacks_with_their_true_records(
         assert_eq!(frame.power_levels, fixture.room.get(state, POWER_LEVELS, ""));
         for event in &frame.events {
             assert_eq!(event.record, fixture.room.record(&event.pdu.id()).unwrap());
+            let stored = SealedEvent::from_bytes(&event.to_bytes(), &RoomRef::of(&fixture.pdus[0]));
+            let held = fixture.room.event(&event.pdu.id()).unwrap().unwrap();
+            assert_eq!(stored.unwrap().signed_copy().to_json(), held.to_json());
+            assert_eq!(event.pdu.signatures().len(), 0);
             assert!(event.record.accepted || !event.is_shown);
             let passes = fixture.room.check_against(state, &event.pdu).is_ok();
             let is_message = event.pdu.state_key().is_none();
@@ -74,17 +78,27 @@ fn a_frame_has_exactly_the_events_that_the_member_lacks_with_their_true_records(
 }
 
 #[test]
-fn no_bit_of_a_frame_can_be_changed() {
+fn no_bit_of_a_frame_can_be_changed_but_in_its_unchecked_signatures() {
     let mut script = Script::new(RoomVersion::V12);
     let (held, join) = (script.head, script.join(BOB));
     let ban = script.add(script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})));
     let heads = [ban, message_of_bob(&mut script, join, "late")];
     let honest = pack(&mut script.fixture, &heads, &[held], Age::New);
-    verify(&mut script.fixture, &honest, &heads, Age::New).unwrap();
+    let copies =
+        |frame: &Frame| Vec::from_iter(frame.events.iter().map(|it| it.signed_copy().to_json()));
+    let proven = |mut frame: Frame| {
+        frame.events.iter_mut().for_each(|it| it.signatures = Default::default());
+        let events = Vec::from_iter(frame.events.iter().map(SealedEvent::to_bytes));
+        (events, frame.power_levels, frame.of_former_members, frame.forbidden)
+    };
+    let truth = verify(&mut script.fixture, &honest, &heads, Age::New).unwrap();
     for bit in 0..honest.len() * 8 {
         let mut bytes = honest.clone();
         bytes[bit / 8] ^= 1 << (bit % 8);
-        assert!(verify(&mut script.fixture, &bytes, &heads, Age::New).is_err(), "bit {bit}");
+        if let Ok(frame) = verify(&mut script.fixture, &bytes, &heads, Age::New) {
+            assert_ne!(copies(&frame), copies(&truth), "bit {bit}");
+            assert_eq!(proven(frame), proven(truth.clone()), "bit {bit}");
+        }
     }
 }
 

@@ -402,10 +402,13 @@ fn a_member_keeps_a_ban_that_has_vanished_with_its_witness_until_that_is_no_long
     let levels = json!({"sender": harbor.residents[0].user("alice"), "type": "m.room.power_levels", "state_key": "", "content": levels});
     event_id(&harbor.residents[0].in_room(&harbor.room, "send", levels));
     let mut member = member_of_three_witnesses(&harbor, "1");
+    member.kill();
+    let mut member = member.with("--set", "limits.timeline_events=100").started();
+    harbor.until_all_agree(&[&member]);
     let far = harbor.residents[3..].iter().chain([&member]);
     harbor.network.split(far.map(|node| node.name.as_str()));
     let feeder = &harbor.residents[4];
-    // More than the member keeps copies of, so that it cannot pass the ban on.
+    // More than the member's timeline holds, so that it cannot pass the ban on.
     (0..110).for_each(|_| _ = harbor.say(feeder, "bot", "lost"));
     let last = harbor.say(feeder, "bot", "lost");
     eventually(|| harbor.get(&member, "state")["heads"] == json!([last]));

@@ -67,7 +67,6 @@ impl View {
             Restrictions::Beside(_) | Restrictions::Unknown => self.progress.head_ids(),
         };
         if ban_heads != *before {
-            self.note_unspread(&ban_heads);
             (self.progress.ban_heads, self.ban_holders) = (ban_heads, BanHolders::default());
         }
         signers.into_iter().for_each(|signer| self.ban_holders.add(signer, now().time));
@@ -109,7 +108,7 @@ impl Member {
             };
             let _ = self.write(add).await;
         } else if self.status().read_only {
-            Box::pin(self.offer_spare_copies(witness, &update)).await;
+            Box::pin(self.offer_bans(&witness, &update)).await;
         }
     }
 }

@@ -8,7 +8,7 @@ use std::io;
 use rand::SeedableRng;
 use roomstate_certificate::At;
 use roomstate_event::json::Raw;
-use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::{Delivery, Receipt};
 use roomstate_protocol::{Backoff, Random};
@@ -216,11 +216,7 @@ impl Member {
 
     /// It is a write, so that no event is given up while it is being acknowledged.
     async fn note_saved(&self, by: ServerName, events: &[Outgoing]) -> Result<(), MemberError> {
-        let new = lacked_by(&by, events).iter().map(|event| &event.pdu);
-        let ids = Vec::from_iter(new.clone().map(Pdu::id));
-        let has_entry = new.clone().any(|it| it.state_key().is_some() && it.id() != self.join());
-        let cited =
-            Vec::from_iter(new.flat_map(Pdu::prev_events).copied().filter(|it| !ids.contains(it)));
+        let ids = Vec::from_iter(lacked_by(&by, events).iter().map(|event| event.pdu.id()));
         if ids.is_empty() {
             return Ok(());
         }
@@ -228,9 +224,6 @@ impl Member {
             for event in view.outbox.iter_mut().filter(|it| ids.contains(&it.pdu.id())) {
                 event.saved_by.retain(|name| *name != by);
                 event.saved_by.push(by.clone());
-            }
-            if has_entry {
-                view.note_unspread(&cited);
             }
             Ok(())
         })

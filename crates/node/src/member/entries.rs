@@ -3,12 +3,12 @@
 use std::io;
 
 use roomstate_certificate::Link;
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::frame::{SealedEvent, UncheckedSignatures};
 use roomstate_event::EventId;
 use roomstate_store::Database;
 
-use super::Inner;
-use super::progress::{POSITIONS, TIMELINE};
+use super::progress::{POSITIONS, SPARE_COPIES, TIMELINE};
+use super::{Inner, own_copies};
 use crate::policy_server::Approval;
 
 /// An event in the timeline.
@@ -78,6 +78,18 @@ impl Row {
     ) -> io::Result<()> {
         self.bytes[..FLAGS_AT].copy_from_slice(&anchor.to_be_bytes());
         self.bytes[FLAGS_AT] &= !UNMERGED;
+        database.put(TIMELINE, &member.tables.key(self.position.to_be_bytes()), &self.bytes)
+    }
+
+    /// Stores the event's signatures, and leaves the header as it is.
+    fn add_signatures(
+        mut self,
+        member: &Inner,
+        database: &mut Database,
+        signatures: UncheckedSignatures,
+    ) -> io::Result<()> {
+        let Some(Entry { event, .. }) = self.decode(member) else { return Ok(()) };
+        self.bytes.splice(HEADER_BYTES.., SealedEvent { signatures, ..event }.to_bytes());
         database.put(TIMELINE, &member.tables.key(self.position.to_be_bytes()), &self.bytes)
     }
 
@@ -167,4 +179,14 @@ pub(super) fn store(
     let id = event.pdu.id();
     let row = [&anchor.to_be_bytes()[..], &[flags], &id.as_bytes()[..ID_BYTES], &event.to_bytes()];
     database.put(TIMELINE, &member.tables.key(position.to_be_bytes()), &row.concat())
+}
+
+/// Moves the signatures into the timeline that format 6 has kept in a table of their own.
+pub(super) fn take_in_spare_copies(member: &Inner, database: &mut Database) -> io::Result<()> {
+    for copy in own_copies::read_all(&member.create, database, SPARE_COPIES)? {
+        if let Some(row) = Row::of(member, database, &copy.id())? {
+            row.add_signatures(member, database, UncheckedSignatures::of(&copy))?;
+        }
+    }
+    member.tables.clear(database, SPARE_COPIES)
 }

@@ -55,7 +55,6 @@ mod restored;
 mod second_look;
 mod second_opinion;
 mod sending;
-mod spare_copies;
 mod suspects;
 mod timeline;
 mod transactions;
@@ -229,8 +228,6 @@ struct View {
     owed: usize,
     /// The version of the list of events that need a second look, unless that is known to need none now.
     second_looks: Option<u64>,
-    /// Events whose ancestors may need [spare copies](spare_copies), newest first.
-    unspread: Vec<EventId>,
     /// No unmerged ban has been shown since then.
     unmerged_ban_at: Time,
 }
@@ -330,6 +327,7 @@ impl Members {
         members.services.context.records.transact(|database| {
             members.all().iter().try_for_each(|member| {
                 member.tables.store_progress(database, &member.view.borrow().progress)?;
+                entries::take_in_spare_copies(member, database)?;
                 redactions::move_earlier_rows(member, database)
             })
         })?;
@@ -504,7 +502,6 @@ impl Members {
             outbox,
             owed: 0,
             second_looks: None,
-            unspread: Vec::new(),
             unmerged_ban_at: now().time,
         }
     }
@@ -545,7 +542,6 @@ impl View {
             outbox,
             owed: 0,
             second_looks: None,
-            unspread: Vec::new(),
             unmerged_ban_at: now().time,
         }
     }
@@ -792,7 +788,6 @@ impl Member {
                 () = parents::keep_confirming(&member) => {}
                 () = redacted_levels::keep_restoring(&member) => {}
                 () = second_look::keep_looking(&member) => {}
-                () = spare_copies::keep_copying(&member) => {}
             }
         };
         self.spawn(taking_part);

@@ -1,7 +1,7 @@
 //! What differs for a member whose witnesses are the room's notaries, which its operator has not chosen.
 
 use futures::StreamExt;
-use roomstate_certificate::{Claim, Freshness, Signed};
+use roomstate_certificate::{At, Claim, Freshness, Signed};
 use roomstate_event::ServerName;
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::join::ChosenBy;
@@ -69,6 +69,18 @@ impl Inner {
             self.contacts.lock().proven_notaries.insert(witness.clone(), now().time);
         }
         Ok(())
+    }
+
+    /// Has the notaries sign other heads than ours, which they may lack, so that their answers count.
+    pub(super) async fn hear_notaries_on(&self, at: &At) {
+        if self.chosen_by() == ChosenBy::Room {
+            let timeout = TIMERS.feed.feed_trial;
+            let inquiry = Inquiry { room_id: &self.room.room_id, at, via: "", timeout };
+            let mut replies = self.policy.client.ask_all(Vec::from_iter(self.witnesses()), inquiry);
+            while let Some((notary, reply)) = replies.next().await {
+                self.contacts.lock().proven_notaries.extend(reply.map(|_| (notary, now().time)));
+            }
+        }
     }
 
     async fn statement_on_heads(

@@ -9,12 +9,12 @@
 //! | `member own copies` | an event ID | an event of ours that they lead to |
 //! | `member own order` | a number | the ID of such an event |
 //! | `member second looks` | an event ID | why it is to be judged again |
-//! | `member spare copies` | an event ID | that event, redacted and signed, if some witnesses may lack it |
+//! | `member spare copies` | an event ID | that event, redacted and signed. Only format 6 wrote it |
 //! | `member forgotten` | the ID of an event that has left the timeline | |
 //! | `member forgotten order` | a slot | that event's time and ID |
 //! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
-//! | `member timeline` | a position | an event with its record |
+//! | `member timeline` | a position | an event with its record and its signatures |
 //! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction. Only earlier versions wrote it |
 //! | `member anchors` | a position | the certificate of the frame that ended there |

@@ -43,8 +43,8 @@ pub(super) struct Contacts {
     pub prompt_witnesses: Vec<ServerName>,
     /// When each of the room's notaries last showed that it has its key.
     pub proven_notaries: HashMap<ServerName, Time>,
-    /// When each witness was last sent the spare copies.
-    pub offered_copies_at: HashMap<ServerName, Time>,
+    /// When each witness may next be offered the bans that it lacks.
+    pub next_offers: HashMap<ServerName, Time>,
     /// Whether two notaries have answered a question differently, since this was last looked at.
     pub have_notaries_differed: bool,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.

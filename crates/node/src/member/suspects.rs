@@ -48,7 +48,7 @@ pub(super) fn note(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    SealedEvent { pdu, record, is_shown }: &mut SealedEvent,
+    SealedEvent { pdu, record, is_shown, .. }: &mut SealedEvent,
     reaches: &Reaches,
 ) -> io::Result<()> {
     let sets_levels = (pdu.event_type(), pdu.state_key()) == ("m.room.power_levels", Some(""));

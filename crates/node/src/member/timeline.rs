@@ -106,7 +106,7 @@ pub(super) fn append(
             Some(row) if row.is_blank() && event.pdu.is_whole() => {
                 let Some(old) = row.decode(member) else { continue };
                 repeats.insert(event.pdu.id());
-                new.push(SealedEvent { pdu: event.pdu, ..old.event });
+                new.push(SealedEvent { is_shown: old.event.is_shown, ..event });
             }
             Some(_) => {}
         }
@@ -212,11 +212,10 @@ pub(super) fn repeat_with_content(
     events: Vec<SealedEvent>,
     reaches: &Reaches,
 ) -> io::Result<()> {
-    for SealedEvent { pdu, is_shown, .. } in events {
-        let row = Row::of(member, database, &pdu.id())?.filter(Row::is_blank);
+    for event in events {
+        let row = Row::of(member, database, &event.pdu.id())?.filter(Row::is_blank);
         let Some(old) = row.and_then(|row| row.decode(member)) else { continue };
-        let (event, anchor) =
-            (SealedEvent { pdu, is_shown, ..old.event }, view.progress.timeline.next);
+        let anchor = view.progress.timeline.next;
         push(member, database, view, [Entry { event, anchor, is_repeat: true, ..old }], reaches)?;
     }
     Ok(())
@@ -339,7 +338,7 @@ mod tests {
             let (id, accepted) = (pdu.id(), true);
             let record =
                 Record { id, accepted, before, key, height, depth, power_levels, skip, prev, auth };
-            let event = SealedEvent { pdu, record, is_shown: true };
+            let event = SealedEvent { is_shown: true, ..SealedEvent::new(pdu, record) };
             as_clients_see_it(Entry {
                 event,
                 anchor: 0,

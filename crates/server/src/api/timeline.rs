@@ -187,7 +187,7 @@ impl Wanted {
         let lacking = timeline.lacking_content(&batch).await?;
         let sources = timeline.sources(batch.events.iter().map(|it| it.pdu.id()).collect()).await?;
         let describe =
-            |(SealedEvent { pdu, record, is_shown }, sources): (&SealedEvent, Vec<_>)| {
+            |(SealedEvent { pdu, record, is_shown, .. }, sources): (&SealedEvent, Vec<_>)| {
                 Ok(TimelineEvent {
                     event_id: pdu.id(),
                     status: if record.accepted { "accepted" } else { "rejected" },

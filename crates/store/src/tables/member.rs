@@ -31,7 +31,7 @@ super::declare! {
     SCROLLBACKS = "member scrollbacks", Membership, Derived, Plain;
     /// The restrictions against which the timeline has yet to be judged again.
     SECOND_LOOKS = "member second looks", Timeline, Derived, Plain;
-    /// Signed copies of the events of a branch that may vanish.
+    /// Signed copies of events, which only format 6 wrote. A start moves their signatures into the timeline.
     SPARE_COPIES = "member spare copies", Timeline, Derived, Content;
     /// The timeline's events, by position.
     TIMELINE = "member timeline", Timeline, Derived, Content;
