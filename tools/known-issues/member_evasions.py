@@ -1,6 +1,7 @@
 """What a member's timeline shows of the messages that are concurrent with a ban, a kick or a mute."""
 import json
 import threading
+import time
 
 from lib.federation import API, in_room, require_alike
 from lib.hostile import Hostile, canonical, event_id
@@ -211,6 +212,39 @@ def member_gives_no_message_late_that_evades_a_newer_ban():
     require(bool(within(30 if CONTROL else 5, lambda: message in room.reader.read())) == CONTROL, "the message comes after a ban that it evades")
 
 
+@must_hold
+def member_shows_no_muted_message_after_further_power_levels():
+    """A user is muted beyond a short cut, and says something that a member stores. While the member restarts, the cut heals and the
+    power levels change again, for somebody else. A reader that comes afterwards must not get that message, which residents hide.
+    In the control the levels do not change again."""
+    room = Room("F T")
+    with set_up():
+        member, troll = room.let_in(), room.others[1]
+        room.await_shown(member, room.admin.say(room.id))
+        room.settle()
+        reader, resident_s_reader = Reader(member, room.id), Reader(room.admin, room.id)
+        room.links.cut_off(room.admin)
+        mute = room.set_levels(users={troll.user: -1})
+        room.await_shown(member, evasion := troll.say(room.id, "evades the mute"))
+        member.kill()
+        room.links.heal()
+        for event in mute, evasion:
+            require_alike(room.residents, room.id, event, 60)
+        room.settle()
+        if not CONTROL:
+            room.set_levels(users={troll.user: -1, "@somebody:else.invalid": 10})
+        require_alike(room.residents, room.id, last := room.admin.say(room.id))
+        shown = resident_s_reader.read()
+        require(mute in shown and evasion not in shown, "the resident does not hide the message")
+        member.start()
+        room.await_shown(member, last)
+        room.await_calm(member)
+        time.sleep(10)  # for its second look
+        require(mute in (shown := reader.read()), "the member lacks the mute")
+        is_in_pages = evasion.encode() in member.ok("a page", in_room(room.id, "messages?limit=50")).body
+    require(evasion not in shown, f"the member's timeline has the mute and a message that evades it, which `messages` {'has too' if is_in_pages else 'hides'}")
+
+
 run([
     member_never_shows_a_restriction_beside_a_message_that_evades_it,
     member_gives_a_hidden_message_late_only_if_its_ban_has_lost,
@@ -219,4 +253,5 @@ run([
     member_shows_no_message_that_evades_a_ban_within_a_gap,
     member_shows_no_message_that_evades_a_ban_while_proofs_are_slow,
     member_gives_no_message_late_that_evades_a_newer_ban,
+    member_shows_no_muted_message_after_further_power_levels,
 ])

@@ -12,7 +12,7 @@ use roomstate_store::Database;
 
 use super::entries::{Entry, Row, entry_at, entry_of, position_of, store};
 use super::progress::{Part, Progress};
-use super::suspects::{self, Reason};
+use super::suspects::{self, Reason, sets_levels};
 use super::{Inner, View, forgotten};
 use crate::rooms::Levels;
 
@@ -25,6 +25,8 @@ const MOST_UNREAD: usize = 16;
 pub(super) struct Search {
     /// Each restriction with the shown messages that it forbids.
     forbidden: Vec<(Pdu, BTreeSet<EventId>)>,
+    /// Earlier power levels count only for the messages that these forbid too.
+    present_levels: Option<Pdu>,
     parents: HashMap<EventId, Vec<EventId>>,
     /// Whether a gap was open, in which the way to a message may lie.
     has_gap: bool,
@@ -46,7 +48,12 @@ impl Search {
         let has_gap = progress.gaps[Part::Recent as usize].is_some();
         let (parents, above_holes, backfilled) = Default::default();
         let forbidden = restrictions.into_iter().map(|it| (it, BTreeSet::new())).collect();
-        Self { forbidden, parents, has_gap, above_holes, backfilled }
+        Self { forbidden, present_levels: None, parents, has_gap, above_holes, backfilled }
+    }
+
+    /// Names the power levels in force, if the restrictions include others.
+    pub fn under(self, present_levels: Option<Pdu>) -> Self {
+        Self { present_levels, ..self }
     }
 
     /// Lets the way to a message lead through events that are about to be appended.
@@ -74,8 +81,11 @@ impl Search {
             }
             self.backfilled.extend((is_backfilled || is_repeat).then_some(id));
             self.parents.insert(id, pdu.prev_events().into());
+            let may_be_muted =
+                self.present_levels.as_ref().is_none_or(|it| member.forbids(it, pdu));
             for (restriction, ids) in &mut self.forbidden {
-                ids.extend((event.is_shown && member.forbids(restriction, pdu)).then_some(id));
+                let counts = event.is_shown && (may_be_muted || !sets_levels(restriction));
+                ids.extend((counts && member.forbids(restriction, pdu)).then_some(id));
             }
         }
         Ok(self)

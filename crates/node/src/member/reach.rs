@@ -19,7 +19,7 @@ use super::undone_kicks::kicked_user;
 use super::{Inner, Member, MemberError, TIMERS};
 use crate::rooms::{Levels, membership_of};
 
-const POWER_LEVELS: &str = "m.room.power_levels";
+pub(super) const POWER_LEVELS: &str = "m.room.power_levels";
 /// How many of the power levels that redactions have cited are kept at hand.
 const MOST_CITED: usize = 16;
 /// So many of their other `auth_events` are remembered.

@@ -149,13 +149,14 @@ impl Member {
     async fn evading(
         &self,
         progress: &Progress,
-        mut restrictions: Vec<Pdu>,
+        restrictions: Vec<Pdu>,
         took: &mut Duration,
     ) -> Result<Vec<SealedEvent>, MemberError> {
-        restrictions
-            .retain(|it| kicked_user(it).is_some() || Some(it.id()) == progress.power_levels);
+        let state = (&progress.at(), progress.parsed_state_hash()?);
+        let levels = self.levels_beside(state, progress.power_levels, &restrictions).await?;
         let end = if restrictions.is_empty() { 0 } else { progress.timeline.next };
-        let (began, mut search) = (now().time, Search::new(restrictions.clone(), progress));
+        let (began, mut search) =
+            (now().time, Search::new(restrictions.clone(), progress).under(levels));
         for start in (progress.timeline.first..end).step_by(READ_AT_ONCE as usize) {
             let positions = start..end.min(start + READ_AT_ONCE);
             search =
@@ -166,7 +167,10 @@ impl Member {
         *took = now().since(began);
         let (mut ids, mut sure) = (BTreeSet::new(), BTreeSet::new());
         for (it, restriction) in found.into_iter().zip(restrictions) {
-            if !it.sure.is_empty() && self.is_in_force(progress, &restriction).await {
+            if !it.sure.is_empty()
+                && let Ok(entry) = self.upholding(state, progress.power_levels, &restriction).await
+                && entry == Some(restriction.id())
+            {
                 sure.extend(it.sure);
             }
             ids.extend(it.messages);
@@ -177,12 +181,6 @@ impl Member {
         };
         let entries: Vec<_> = self.write(hide).await?;
         Ok(entries.into_iter().flatten().map(|(_, entry)| entry.event).collect())
-    }
-
-    async fn is_in_force(&self, progress: &Progress, restriction: &Pdu) -> bool {
-        let Ok(state_hash) = progress.parsed_state_hash() else { return false };
-        let state = (&progress.at(), state_hash);
-        self.has_entry(state, progress.power_levels, restriction).await.unwrap_or(false)
     }
 }
 

@@ -51,7 +51,6 @@ pub(super) fn note(
     SealedEvent { pdu, record, is_shown, .. }: &mut SealedEvent,
     reaches: &Reaches,
 ) -> io::Result<()> {
-    let sets_levels = (pdu.event_type(), pdu.state_key()) == ("m.room.power_levels", Some(""));
     let reason =
         if *is_shown && is_message(pdu) && view.progress.unmerged_bans.contains_key(pdu.sender()) {
             *is_shown = false;
@@ -59,7 +58,7 @@ pub(super) fn note(
         } else if reaches.get(&pdu.id()) == Some(&None) {
             *is_shown = false;
             Reason::MayEvadeKick
-        } else if record.accepted && (sets_levels || kicked_user(pdu).is_some()) {
+        } else if record.accepted && (sets_levels(pdu) || kicked_user(pdu).is_some()) {
             Reason::Restricts
         } else if !*is_shown && record.accepted && is_message(pdu) && pdu.redacts().is_none() {
             // One with a position has been shown before it was merged.
@@ -72,6 +71,10 @@ pub(super) fn note(
         };
     view.note_suspect();
     store(member, database, &pdu.id(), reason)
+}
+
+pub(super) fn sets_levels(event: &Pdu) -> bool {
+    (event.event_type(), event.state_key()) == ("m.room.power_levels", Some(""))
 }
 
 pub(super) fn store(
