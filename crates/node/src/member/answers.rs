@@ -11,16 +11,18 @@ use futures::StreamExt;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
 use roomstate_certificate::{At, Checkpoint, Claim, Finding, Hash, Kind, Record, Statement};
-use roomstate_event::{EventId, Pdu, base64};
+use roomstate_event::{EventId, Pdu, ServerName, base64};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::Hold;
 use roomstate_protocol::feed::wire::MAX_CHUNKS;
 use roomstate_protocol::join::ChosenBy;
+use roomstate_protocol::witness::{MAX_REPLY_BYTES, read_testimonies};
 use roomstate_store::Database;
 use tokio::time::timeout;
 
 use super::paging::Wanted;
 use super::progress::{ANCHORS, ids_of};
+use super::residents::Miss;
 use super::{Ending, Inner, Member, MemberError, TIMERS, View, entries};
 use crate::witness::Inquiry;
 
@@ -76,7 +78,10 @@ impl Member {
         match (self.ask_witnesses(at).await, record) {
             (Ok(anchor), Some(record)) => self.certify(Kind::Witnesses, at, (anchor, vec![record])),
             (Ok(anchor), None) => {
-                let record = self.fetch_event(&anchor).await?.record;
+                let record = match id == self.join() {
+                    true => self.record_of_own(&anchor, id).await?,
+                    false => self.fetch_event(&anchor).await?.record,
+                };
                 self.certify(Kind::Witnesses, at, (anchor, vec![record]))
             }
             // It came in a page, so its seal is proven, but only to this server.
@@ -197,6 +202,19 @@ impl Member {
             true => MemberError::UnknownEvent,
             false => MemberError::unanswered("too few of this server's witnesses have signed that"),
         })
+    }
+
+    /// The record of one of our events, whose seal the witnesses have signed. Residents give that even if the
+    /// event has lost to our removal, and so is not among those that we may read.
+    async fn record_of_own(&self, anchor: &Anchor, id: EventId) -> Result<Record, MemberError> {
+        let ask = async |resident: ServerName| {
+            let request = self.post(&resident, "testimony", &[id]);
+            let bytes = request.max_response_bytes(MAX_REPLY_BYTES).send().await?.bytes().await?;
+            let record = read_testimonies(&bytes).pop().map(|it| it.record);
+            let record = record.filter(|it| anchor.claim == Claim::Seal(it.link()));
+            record.ok_or_else(|| Miss::from("it has not given that record"))
+        };
+        Ok(self.ask_residents(&[], ask).await?.1)
     }
 
     async fn fetch_event(&self, anchor: &Anchor) -> Result<SealedEvent, MemberError> {

@@ -262,12 +262,18 @@ async fn serve_testimony(
         return Err(MatrixError::invalid_param("too many events"));
     }
     let room = disputes.room(&room_id)?;
+    let asker = request.origin.clone();
     let read = move |room: &mut LiveRoom| {
+        // A server whose join has lost has certified the state at that join, and may ask for its record.
+        if !matches!(events[..], [id] if room.event(&id)?.is_some_and(|it| it.origin() == &*asker))
+        {
+            room.present().require_full_access(&asker)?;
+        }
         room.require_may_witness()?;
         let resolved: Vec<_> = events.iter().filter(|id| room.position(id).is_some()).collect();
         Ok(resolved.into_iter().map(|id| room.record(id)).collect::<Result<Vec<_>, _>>()?)
     };
-    let records = room.run_for(&request.origin, Priority::Bulk, read).await?;
+    let records = room.run_as(request.sender(), Priority::Bulk, read).await?;
     let sign = move || {
         let (create, key) = (room.create().id(), disputes.client.signing_key());
         Ok(write_testimonies(records.into_iter().map(|record| Testimony::new(create, record, key))))
