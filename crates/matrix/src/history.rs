@@ -10,7 +10,6 @@ use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::admission::Sender;
 use roomstate_room::Position;
 use ruma::api::Direction;
 use ruma::api::federation::event::get_event::v1 as get_event;
@@ -19,6 +18,7 @@ use serde_json::{Value, json};
 
 use super::Matrix;
 use super::outbox::queue::carried_by;
+use super::reply::Copies;
 use super::wire::{Incoming, OwnTransaction, event_id};
 
 pub(super) const MAX_EVENTS: usize = 100;
@@ -54,8 +54,7 @@ pub(super) async fn event(
     let choose = move |room: &mut LiveRoom| {
         room.require_redactions().map(|()| Vec::from_iter(room.position(&id)))
     };
-    let mut pdus =
-        copies(&room.ok_or_else(absent)?, asker.sender(), Priority::Bulk, choose).await?;
+    let mut pdus = copies(&room.ok_or_else(absent)?, &asker, Priority::Bulk, choose).await?;
     Ok(Json(OwnTransaction::new(&matrix, vec![pdus.pop().ok_or_else(absent)?])))
 }
 
@@ -75,7 +74,7 @@ pub(super) async fn backfill(
     }
     let (room, from) = (matrix.room(&room_id)?, well_formed(values("v")));
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
-    let pdus = copies(&room, asker.sender(), Priority::Bulk, walk).await?;
+    let pdus = copies(&room, &asker, Priority::Bulk, walk).await?;
     Ok(Json(OwnTransaction::new(&matrix, pdus)))
 }
 
@@ -101,7 +100,7 @@ pub(super) async fn missing_events(
         let known = earliest.into_iter().chain(latest).collect();
         Ok(walk_back(room, &from, &known, limit)?.into_iter().rev().collect())
     };
-    let events = copies(&room, asker.sender(), Priority::Live, walk).await?;
+    let events = copies(&room, &asker, Priority::Live, walk).await?;
     Ok(Json(MissingEvents { events }))
 }
 
@@ -158,11 +157,11 @@ fn walk_back(
 /// The events at the positions that a job chooses, as far as the reader may see them.
 async fn copies(
     room: &RoomHandle,
-    reader: Sender,
+    asker: &Signed,
     priority: Priority,
     choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<Position>, JobError> + Send + 'static,
 ) -> Result<Vec<Raw>, MatrixError> {
-    let name = reader.name.clone();
+    let (name, form) = (asker.origin.clone(), Copies::for_asker(asker));
     let read = move |room: &mut LiveRoom| {
         room.present().require_some_access(&name)?;
         let (mut copies, positions) = (Vec::new(), choose(room)?);
@@ -173,9 +172,9 @@ async fn copies(
         for position in positions {
             let id = room.id_at(position);
             let copy = room.present().event_for(&name, &id)?;
-            copies.extend(copy.as_ref().map(Raw::from));
+            copies.extend(copy.map(|it| Raw::from(&form.of(room, it))));
         }
         Ok(copies)
     };
-    Ok(room.run_as(reader, priority, read).await?)
+    Ok(room.run_as(asker.sender(), priority, read).await?)
 }

@@ -24,7 +24,7 @@ use super::MEMBER;
 use super::Matrix;
 use super::hierarchy::text_in;
 use super::membership::{read_event, require_version};
-use super::reply::{self, Piece, events_json};
+use super::reply::{self, Copies, Piece, events_json};
 use super::state::{self, Ids, PartialState};
 
 /// Five, and the joining user in case it is among them.
@@ -121,19 +121,27 @@ pub(super) async fn send_join(
     let begin = || matrix.large_replies.begin(request.sender(), &room);
     let turn = (!omit_members).then(begin).transpose()?;
     let origin = format!(r#"{{"origin":{},"event":"#, Value::from(matrix.name()));
-    let mut pieces = vec![Piece::text(origin), Piece::Text(json)];
+    let (mut pieces, copies) =
+        (vec![Piece::text(origin), Piece::Text(json)], Copies::for_asker(&request));
     pieces.extend(match omit_members {
-        true => room.run_admitted(Priority::Join, move |room| without_members(room, &join)).await?,
+        true => {
+            room.run_admitted(Priority::Join, move |room| without_members(room, &join, copies))
+                .await?
+        }
         false => {
             let whole = state::whole(&matrix, &room, join.id(), request.sender()).await?;
             with_members(&room, join, whole).await?
         }
     });
-    Ok(reply::stream(room, pieces, turn))
+    Ok(reply::stream(room, pieces, copies, turn))
 }
 
 /// The shared partial state, and the few memberships that this user needs.
-fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
+fn without_members(
+    room: &mut LiveRoom,
+    join: &Pdu,
+    copies: Copies,
+) -> Result<Vec<Piece>, JobError> {
     let state = room.state_before(&join.id())?;
     let partial = PartialState::of(room, state)?;
     let mut own_entry = heroes(room, state)?;
@@ -144,7 +152,7 @@ fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobErr
     // Neither shared list is empty: a room that others can join has a create event and join rules.
     let mut after_shared = |ids: &[EventId]| {
         let comma = if ids.is_empty() { "" } else { "," };
-        events_json(room, ids).map(|events| Piece::text(format!("{comma}{events}")))
+        events_json(room, ids, copies).map(|events| Piece::text(format!("{comma}{events}")))
     };
     let (own_entry, own_chain) = (after_shared(&own_entry)?, after_shared(&own_chain)?);
     let servers = serde_json::json!(room.joined_servers(state));

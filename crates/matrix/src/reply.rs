@@ -9,8 +9,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
-use roomstate_event::EventId;
-use roomstate_federation::{MatrixError, now};
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{MatrixError, Signed, now};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::{Time, Timers};
@@ -32,6 +32,33 @@ pub(super) enum Piece {
     Events(Arc<[EventId]>),
     /// These IDs as strings, separated by commas.
     Ids(Arc<[EventId]>),
+}
+
+/// Which copies a reader gets of the redacted events that the room keeps whole.
+#[derive(Clone, Copy)]
+pub(super) enum Copies {
+    /// A roomstate server takes no others, and learns of the redactions by itself.
+    Whole,
+    /// See [`Room::copy_for_matrix`](roomstate_room::Room::copy_for_matrix).
+    ForMatrix,
+}
+
+impl Copies {
+    pub fn for_asker(asker: &Signed) -> Self {
+        if asker.is_roomstate { Self::Whole } else { Self::ForMatrix }
+    }
+
+    pub fn of(self, room: &LiveRoom, event: Pdu) -> Pdu {
+        match self {
+            Self::Whole => event,
+            Self::ForMatrix => room.copy_for_matrix(event),
+        }
+    }
+
+    fn json(self, room: &mut LiveRoom, id: &EventId) -> Result<String, JobError> {
+        let event = room.held(id)?;
+        Ok(self.of(room, event).to_json())
+    }
 }
 
 impl Piece {
@@ -127,9 +154,13 @@ impl Turn {
     }
 
     /// The next part of the response, unless all is written.
-    async fn write_next(&self, room: &RoomHandle) -> Result<Option<Bytes>, MatrixError> {
+    async fn write_next(
+        &self,
+        room: &RoomHandle,
+        copies: Copies,
+    ) -> Result<Option<Bytes>, MatrixError> {
         let Some((piece, start)) = self.next_piece()? else { return Ok(None) };
-        let (text, written) = write(room, &piece, start).await?;
+        let (text, written) = write(room, (&piece, copies), start).await?;
         if let Some((_, done)) = &mut *self.0.lock() {
             *done += written;
         }
@@ -148,11 +179,16 @@ impl Turn {
 }
 
 /// Writes the pieces as the client reads them, behind every join in the room's queue.
-pub(super) fn stream(room: RoomHandle, pieces: Vec<Piece>, turn: Option<Turn>) -> Response {
+pub(super) fn stream(
+    room: RoomHandle,
+    pieces: Vec<Piece>,
+    copies: Copies,
+    turn: Option<Turn>,
+) -> Response {
     let turn = turn.unwrap_or_else(Turn::new);
     turn.0.lock().iter_mut().for_each(|(unwritten, _)| unwritten.extend(pieces.iter().cloned()));
-    let body = stream::try_unfold((room, turn), async |(room, turn)| {
-        Ok::<_, MatrixError>(turn.write_next(&room).await?.map(|text| (text, (room, turn))))
+    let body = stream::try_unfold((room, turn), move |(room, turn)| async move {
+        Ok::<_, MatrixError>(turn.write_next(&room, copies).await?.map(|text| (text, (room, turn))))
     });
     ([(header::CONTENT_TYPE, "application/json")], Body::from_stream(body)).into_response()
 }
@@ -160,7 +196,7 @@ pub(super) fn stream(room: RoomHandle, pieces: Vec<Piece>, turn: Option<Turn>) -
 /// Some items of a piece from `start` on, and their number.
 async fn write(
     room: &RoomHandle,
-    piece: &Piece,
+    (piece, copies): (&Piece, Copies),
     start: usize,
 ) -> Result<(Bytes, usize), MatrixError> {
     let slice = |ids: &[EventId]| ids[start..ids.len().min(start + ITEMS_PER_JOB)].to_vec();
@@ -169,7 +205,7 @@ async fn write(
         Piece::Ids(ids) => slice(ids).iter().map(|id| format!("\"{id}\"")).collect(),
         Piece::Events(ids) => {
             let ids = slice(ids);
-            room.run_admitted(Priority::Bulk, move |room| first_events(room, &ids)).await?
+            room.run_admitted(Priority::Bulk, move |room| first_events(room, &ids, copies)).await?
         }
     };
     let separator = if start == 0 { "" } else { "," };
@@ -177,10 +213,14 @@ async fn write(
 }
 
 /// As many of these events as one job writes out.
-fn first_events(room: &mut LiveRoom, ids: &[EventId]) -> Result<Vec<String>, JobError> {
+fn first_events(
+    room: &mut LiveRoom,
+    ids: &[EventId],
+    copies: Copies,
+) -> Result<Vec<String>, JobError> {
     let (mut events, mut bytes) = (Vec::new(), 0);
     for id in ids {
-        let json = room.held(id)?.to_json();
+        let json = copies.json(room, id)?;
         bytes += json.len();
         events.push(json);
         if bytes >= BYTES_PER_JOB {
@@ -191,8 +231,12 @@ fn first_events(room: &mut LiveRoom, ids: &[EventId]) -> Result<Vec<String>, Job
 }
 
 /// Events that the room holds, separated by commas.
-pub(super) fn events_json(room: &mut LiveRoom, ids: &[EventId]) -> Result<String, JobError> {
-    let events = ids.iter().map(|id| Ok(room.held(id)?.to_json()));
+pub(super) fn events_json(
+    room: &mut LiveRoom,
+    ids: &[EventId],
+    copies: Copies,
+) -> Result<String, JobError> {
+    let events = ids.iter().map(|id| copies.json(room, id));
     Ok(events.collect::<Result<Vec<_>, JobError>>()?.join(","))
 }
 

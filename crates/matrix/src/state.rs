@@ -18,7 +18,7 @@ use ruma::api::federation::event::{get_room_state, get_room_state_ids};
 use serde_json::{Value, json};
 
 use super::Matrix;
-use super::reply::{self, Piece, events_json};
+use super::reply::{self, Copies, Piece, events_json};
 use super::wire::{Incoming, event_id};
 
 /// A partial state with more text than this is written out anew for each join.
@@ -29,7 +29,7 @@ pub(super) async fn state_ids(
     Incoming(request, asker): Incoming<get_room_state_ids::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let at = (request.room_id.as_str(), event_id(&request.event_id)?);
-    list(&matrix, at, asker.sender(), ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
+    list(&matrix, at, &asker, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
 }
 
 pub(super) async fn state(
@@ -37,16 +37,17 @@ pub(super) async fn state(
     Incoming(request, asker): Incoming<get_room_state::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let at = (request.room_id.as_str(), event_id(&request.event_id)?);
-    list(&matrix, at, asker.sender(), ["pdus", "auth_chain"], Piece::Events).await
+    list(&matrix, at, &asker, ["pdus", "auth_chain"], Piece::Events).await
 }
 
 async fn list(
     matrix: &Matrix,
     (room_id, event_id): (&str, EventId),
-    reader: Sender,
+    asker: &Signed,
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
+    let reader = asker.sender();
     let (room, name) = (matrix.room(&room_id.into())?, reader.name.clone());
     let admit = move |room: &mut LiveRoom| room.present().require_access_to(&name, &event_id);
     room.run_as(reader.clone(), Priority::Bulk, admit).await?;
@@ -59,7 +60,7 @@ async fn list(
         form(chain),
         Piece::text("]}"),
     ];
-    Ok(reply::stream(room, pieces, Some(turn)))
+    Ok(reply::stream(room, pieces, Copies::for_asker(asker), Some(turn)))
 }
 
 pub(super) async fn event_auth(
@@ -80,7 +81,7 @@ pub(super) async fn event_auth(
     let turn = matrix.large_replies.begin(asker.sender(), &room)?;
     let pieces =
         vec![Piece::text(r#"{"auth_chain":["#), Piece::Events(chain.into()), Piece::text("]}")];
-    Ok(reply::stream(room, pieces, Some(turn)))
+    Ok(reply::stream(room, pieces, Copies::for_asker(&asker), Some(turn)))
 }
 
 /// The state events that are redacted. Some are kept and served whole, so their copies do not show it.
@@ -133,6 +134,8 @@ pub(super) struct PartialState {
     ids: Vec<EventId>,
     /// The room's [erasures](roomstate_room::Room::erasures) when the pieces were made.
     erasures: u64,
+    /// How many of its events are redacted. Those that are kept whole count as no erasures.
+    redacted: usize,
     /// The state and its chain together.
     pub included: HashSet<EventId>,
     pub state: Piece,
@@ -143,13 +146,20 @@ impl PartialState {
     pub fn of(room: &mut LiveRoom, state: StateId) -> Result<Arc<Self>, JobError> {
         let ids = room.state_ids_without_members(state);
         let erasures = room.erasures();
-        let is_current = |kept: &&Arc<Self>| kept.ids == ids && kept.erasures == erasures;
-        if let Some(kept) = room.slot::<Option<Arc<Self>>>().0.as_ref().filter(is_current) {
-            return Ok(kept.clone());
+        let kept = room.slot::<Option<Arc<Self>>>().0.clone();
+        let is_current = |kept: &Arc<Self>| {
+            kept.ids == ids
+                && kept.erasures == erasures
+                && kept.redacted == count_redacted(room, &kept.included)
+        };
+        if let Some(kept) = kept.filter(is_current) {
+            return Ok(kept);
         }
         let chain = room.auth_chain_of(&ids, |_| false);
+        let included = ids.iter().chain(&chain).copied().collect();
         let partial = Arc::new(Self {
-            included: ids.iter().chain(&chain).copied().collect(),
+            redacted: count_redacted(room, &included),
+            included,
             state: written_if_small(room, &ids)?,
             auth_chain: written_if_small(room, &chain)?,
             ids,
@@ -160,12 +170,20 @@ impl PartialState {
     }
 }
 
+fn count_redacted(room: &LiveRoom, ids: &HashSet<EventId>) -> usize {
+    ids.iter().filter_map(|id| room.position(id)).filter(|it| room.is_redacted_at(*it)).count()
+}
+
+/// The text, if it is small and the same for all readers.
 fn written_if_small(room: &mut LiveRoom, ids: &[EventId]) -> Result<Piece, JobError> {
     let (mut parts, mut bytes) = (Vec::new(), 0);
     for some in ids.chunks(16) {
-        let part = events_json(room, some)?;
+        let part = events_json(room, some, Copies::Whole)?;
         bytes += part.len();
-        if bytes > MAX_KEPT_BYTES {
+        let has_redacted = count_redacted(room, &some.iter().copied().collect()) > 0;
+        if bytes > MAX_KEPT_BYTES
+            || has_redacted && part != events_json(room, some, Copies::ForMatrix)?
+        {
             return Ok(Piece::Events(ids.into()));
         }
         parts.push(part);

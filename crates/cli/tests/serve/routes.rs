@@ -97,6 +97,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("shown", Post(json!({"events": [message], "heads": [last]})), Readers),
         ("kicks", Post(json!([message])), Room),
         ("redaction", Post(json!(message)), Room),
+        ("redacted", Post(json!({"heads": [last]})), Room),
         ("unapproved", Post(json!({"events": [message]})), Readers),
         ("joined_user", Post(json!({"heads": [last], "server": "a.test"})), Room),
         ("joined", Post(json!({"join": last})), Others),

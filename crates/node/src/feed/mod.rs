@@ -90,6 +90,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
             .route("/_roomstate/v1/rooms/{room_id}/kicks", post(requests::kicks))
             .route("/_roomstate/v1/rooms/{room_id}/redaction", post(redactions::redaction))
+            .route("/_roomstate/v1/rooms/{room_id}/redacted", post(redactions::redacted))
             .route("/_roomstate/v1/rooms/{room_id}/joined", post(requests::joined))
             .route("/_roomstate/v1/rooms/{room_id}/joined_user", post(policy::joined_user))
             .route("/_roomstate/v1/rooms/{room_id}/unapproved", post(policy::unapproved))

@@ -31,6 +31,7 @@ mod left_branch;
 mod links;
 mod lost_restrictions;
 mod notaries;
+mod old_redactions;
 mod outgoing;
 mod owed;
 mod own_copies;
@@ -192,6 +193,9 @@ pub struct Inner {
     /// Our users' joins from before the heads last moved to another branch, which may lack them.
     doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     blank_entries: Mutex<residents::BlankEntries>,
+    old_redactions: Mutex<Option<old_redactions::OldRedactions>>,
+    /// Held while those are asked for.
+    listing_redactions: tokio::sync::Mutex<()>,
     cited: Mutex<reach::Cited>,
     failed_proofs: Mutex<undone_kicks::FailedProofs>,
     policy_entries: Mutex<policy::PolicyEntries>,
@@ -576,6 +580,8 @@ impl Member {
             known_entries: Mutex::default(),
             blank_entries: Mutex::default(),
             doubted_joins: Mutex::default(),
+            old_redactions: Mutex::default(),
+            listing_redactions: tokio::sync::Mutex::default(),
             cited: Mutex::default(),
             failed_proofs: Mutex::default(),
             policy_entries: Mutex::default(),

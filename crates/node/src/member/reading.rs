@@ -129,15 +129,27 @@ impl Member {
         mut events: Vec<Pdu>,
     ) -> Result<HashMap<EventId, EventId>, MemberError> {
         events.retain(|it| !is_kept_whole(it));
-        self.redactions_for_users(events).await
+        self.obeyed_redactions(events).await
     }
 
     /// The same, also for the events that only the rules need whole. A client needs the create event too.
+    /// The redaction itself is not known if it is [an old one](super::old_redactions).
     pub async fn redactions_for_users(
         &self,
         mut events: Vec<Pdu>,
-    ) -> Result<HashMap<EventId, EventId>, MemberError> {
+    ) -> Result<HashMap<EventId, Option<EventId>>, MemberError> {
         events.retain(|it| !it.is_create());
+        let mut kept_whole = Vec::from_iter(events.iter().filter(|it| is_kept_whole(it)).cloned());
+        let obeyed = self.obeyed_redactions(events).await?;
+        kept_whole.retain(|it| !obeyed.contains_key(&it.id()));
+        let unseen = self.redacted_unseen(kept_whole).await?.into_iter().map(|it| (it, None));
+        Ok(obeyed.into_iter().map(|(target, by)| (target, Some(by))).chain(unseen).collect())
+    }
+
+    async fn obeyed_redactions(
+        &self,
+        events: Vec<Pdu>,
+    ) -> Result<HashMap<EventId, EventId>, MemberError> {
         if events.is_empty() {
             return Ok(HashMap::new());
         }

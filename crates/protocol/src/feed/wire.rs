@@ -179,6 +179,17 @@ pub struct JoinedUserRequest {
     pub server: ServerName,
 }
 
+/// The most events that the response to a [`RedactedRequest`] names.
+pub const MAX_REDACTED: usize = 1 << 16;
+
+/// The body of `POST …/redacted`. The response lists the redacted state events that the room keeps
+/// whole, and may list other redacted ones. Nothing proves it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RedactedRequest {
+    /// The resident answers once it has these events, and so all redactions before them.
+    pub heads: Vec<EventId>,
+}
+
 /// The most events that one [`Sent`] covers.
 pub const MAX_SENT: usize = 512;
 

@@ -146,8 +146,11 @@ impl<'a> MemberView<'a> {
         let mut found = Vec::new();
         for (pdu, position) in events {
             found.push(match erased.get(&pdu.id()) {
-                Some(&id) => {
-                    let redaction = self.member.stored_event(id).await?;
+                Some(&by) => {
+                    let redaction = match by {
+                        Some(id) => self.member.stored_event(id).await?,
+                        None => None,
+                    };
                     let redaction = redaction.map(|it| (it.event.pdu, it.position as usize));
                     Found { pdu: pdu.redacted(), position, redaction, lacks_content: false }
                 }
