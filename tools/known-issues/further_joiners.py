@@ -51,6 +51,7 @@ def failed_join_undoes_no_kick_on_a_lagging_resident_s_word():
     require(not within(25, lambda: contact.membership(room, nia.id) == "join"), f"her only request got {reply.status}, she was kicked, and she has joined again")
 
 
+@must_hold
 def withheld_room_stops_no_sync_of_the_others():
     """A room is withheld from Nina, since her invite is older than her account. Her server, a member there, is cut off from its
     residents. She must still get her other room. In the control it is not cut off."""

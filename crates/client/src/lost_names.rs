@@ -8,11 +8,16 @@
 //! An older power locks nothing either, since any room can give one to any name. It keeps the user from writing there.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use futures::future::join_all;
 use roomstate_event::RoomId;
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_node::errors;
+use roomstate_protocol::Timers;
 use roomstate_users::Reader;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::accounts::{Probation, hash};
 use crate::api::Api;
@@ -47,8 +52,11 @@ pub(crate) fn returned_to(api: &Api, token: &str) -> Option<String> {
 /// Refuses an account that has come upon the rooms of another. Call it after learning a user's place in a room, and before acting on that.
 pub(crate) async fn require_own_name(api: &Api, user: &str) -> Result<(), MatrixError> {
     // Nobody may answer any more about a room that this server is out of. That must not hold up the others.
-    let rooms =
-        || api.users.readable_rooms(user).into_iter().filter(|it| api.users.holds(it)).collect();
+    // Nor must a withheld one, which has answered once, and is asked again by each sync and each use of it.
+    let rooms = || {
+        let (readable, withheld) = (api.users.readable_rooms(user), withheld_from(api, user));
+        readable.into_iter().filter(|it| api.users.holds(it) && !withheld.contains(it)).collect()
+    };
     doubts_about(api, user, rooms).await.map(drop)
 }
 
@@ -58,10 +66,11 @@ pub(crate) async fn undecided_among(
     user: &str,
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<Vec<RoomId>, MatrixError> {
-    let doubts = doubts_about(api, user, rooms).await?.into_iter();
-    let doubts = doubts.filter(|it| matches!(it.1, Doubt::Unanswered | Doubt::Stay));
+    let withheld = withheld_from(api, user);
+    let doubts =
+        doubts_unless_silent(api, user, rooms, |it| withheld.contains(it)).await?.into_iter();
     let rooms = Vec::from_iter(doubts.map(|it| it.0));
-    let (withheld, new) = (withheld_from(api, user), rooms.clone());
+    let new = rooms.clone();
     if rooms.iter().any(|it| !withheld.contains(it)) {
         edit_probation(api, user, move |it| it.withheld.extend(new)).await?;
     }
@@ -69,15 +78,27 @@ pub(crate) async fn undecided_among(
 }
 
 /// Has such rooms come anew that are in doubt no more. The user's tokens have passed what was left out.
-pub(crate) async fn renew_withheld(api: &Api, user: &str) -> Result<(), MatrixError> {
+///
+/// A room that cannot answer stays withheld. One that is slow comes with a later sync.
+pub(crate) async fn renew_withheld(api: &Arc<Api>, user: &str) {
     let mut rooms = Vec::from_iter(withheld_from(api, user));
     rooms.retain(|it| api.users.holds(it));
     if rooms.is_empty() {
-        return Ok(());
+        return;
     }
-    doubts_about(api, user, || rooms.clone()).await?;
+    let (done, is_done) = oneshot::channel::<()>();
+    let (shared, user) = (api.clone(), user.to_owned());
+    api.context.stop.spawn(async move {
+        join_all(rooms.into_iter().map(|it| renew(&shared, &user, it))).await;
+        drop(done);
+    });
+    let _ = timeout(Timers::DEFAULT.feed.member_gap_hedge, is_done).await;
+}
+
+async fn renew(api: &Api, user: &str, room_id: RoomId) -> Result<(), MatrixError> {
+    doubts_about(api, user, || vec![room_id.clone()]).await?;
     let cleared = api.accounts.table.read(|it| Some(it.get(user)?.probation.clone()?.cleared));
-    for room_id in rooms.into_iter().filter(|id| cleared.iter().any(|it| it.contains(id))) {
+    if cleared.is_some_and(|it| it.contains(&room_id)) {
         api.users.give_anew(&room_id).await?;
         edit_probation(api, user, move |it| _ = it.withheld.remove(&room_id)).await?;
     }
@@ -135,6 +156,17 @@ async fn doubts_about(
     user: &str,
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<Vec<(RoomId, Doubt)>, MatrixError> {
+    doubts_unless_silent(api, user, rooms, |_| false).await
+}
+
+/// The same, where a room that `may_be_silent` is [unanswered](Doubt::Unanswered) if it fails. Only a caller that
+/// gives nothing of such a room may allow that.
+async fn doubts_unless_silent(
+    api: &Api,
+    user: &str,
+    rooms: impl FnOnce() -> Vec<RoomId>,
+    may_be_silent: impl Fn(&RoomId) -> bool,
+) -> Result<Vec<(RoomId, Doubt)>, MatrixError> {
     let (probation, mut doubts) =
         (api.accounts.table.read(|it| it.get(user)?.probation.clone()), Vec::new());
     let Some(Probation { registered_ts, cleared, is_locked, .. }) = probation else {
@@ -142,7 +174,8 @@ async fn doubts_about(
     };
     refuse_if(is_locked)?;
     for room_id in rooms().into_iter().filter(|it| !cleared.contains(it)) {
-        let Some(past) = api.host.past_of(room_id.clone(), user.into(), registered_ts).await?
+        let past = api.host.past_of(room_id.clone(), user.into(), registered_ts).await;
+        let Some(past) = past.or_else(|it| may_be_silent(&room_id).then_some(None).ok_or(it))?
         else {
             doubts.push((room_id, Doubt::Unanswered));
             continue;

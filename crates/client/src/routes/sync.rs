@@ -117,7 +117,7 @@ pub(super) async fn sync(Call { api, .. }: Call, session: Session, request: Requ
     };
     api.limits.fetched_states.check(&session.user)?;
     api.limits.renewed_syncs.check(&session.user)?;
-    lost_names::renew_withheld(&api, &session.user).await?;
+    lost_names::renew_withheld(&api, &session.user).await;
     let mut news =
         api.users.news(&session.user, (since.clone(), deadline), &options, wanted).await?;
     let shown =
