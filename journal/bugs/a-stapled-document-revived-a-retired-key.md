@@ -10,6 +10,6 @@
 
 **What else was weighed.** Asking only in the background would let the thief's first requests through.
 
-**Test.** The scenarios `staple-does-not-revive-a-retired-key` and `unaware-notary-revives-no-retired-key`. The second failed while the first answer was enough.
+**Test.** The scenarios `staple-does-not-revive-a-retired-key` and `unaware-notary-revives-no-retired-key`. The second failed while the first answer was enough. `retired-key-s-first-join-is-refused` failed while a second request could pass on the first answer.
 
-**Cost.** With `federation.notaries`, a server's first request in each run waits for a round trip to a notary. A retirement that the notary has not heard of is still missed for up to seven days.
+**Cost.** With `federation.notaries`, a server's first request in each run waits for a round trip to a notary, [except a public room's `make_join`](../hearsay-without-the-wait.md). A retirement that the notary has not heard of is still missed for up to seven days.

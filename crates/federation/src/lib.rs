@@ -39,7 +39,7 @@ pub use listener::{Limits, Listener, read_body};
 pub use name::HostPort;
 pub use relay::{Relay, Vouching};
 pub use roomstate_protocol::keys::{KeyDocument, RetiredKey};
-pub use signed::{Authorization, BodyLimit, Signed, Unchecked};
+pub use signed::{Authorization, BodyLimit, Provisional, Signed, Unchecked};
 pub use tls::{Identity, TlsError};
 
 #[cfg(doctest)]

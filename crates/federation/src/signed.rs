@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{FromRef, FromRequest, OriginalUri, Request};
 use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderMap, header};
@@ -12,6 +13,7 @@ use roomstate_protocol::admission::Sender;
 use serde::de::DeserializeOwned;
 
 use crate::addresses::sender_address;
+use crate::keyring::Doubt;
 use crate::signing::{Addressee, BINARY, Covered, STAPLED_KEY};
 use crate::{ClientAddress, Keyring, MatrixError, read_body};
 
@@ -56,22 +58,69 @@ where
     type Rejection = MatrixError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
-        let keyring = Keyring::from_ref(state);
-        let (mut parts, body) = request.into_parts();
-        let (claim, keys) = identify(&parts, &keyring).await?;
+        let (keyring, (parts, body)) = (Keyring::from_ref(state), request.into_parts());
+        let (claim, doubt) = identify(&parts, &keyring).await?;
+        let keys = keys_after(doubt, &claim, &keyring).await?;
+        Self::check((parts, body), &keyring, &claim, &keys).await
+    }
+}
+
+impl Signed {
+    async fn check(
+        (mut parts, body): (Parts, Body),
+        keyring: &Keyring,
+        claim: &Authorization,
+        keys: &[VerifyingKey],
+    ) -> Result<Self, MatrixError> {
         let max_bytes = parts.extensions.get().map_or(MAX_BODY_BYTES, |&BodyLimit(it)| it);
         let body = read_body(body, max_bytes).await?;
-        claim.check((&parts, &body), &keyring, &keys)?;
+        claim.check((&parts, &body), keyring, keys)?;
         crate::caller::note_signer(&claim.origin);
         keyring.client().note_address(&claim.origin, sender_address(&parts.extensions));
         let agent = text(&parts.headers, header::USER_AGENT.as_str());
         Ok(Self {
-            origin: claim.origin,
+            origin: claim.origin.clone(),
             body,
             is_roomstate: agent.starts_with("roomstate/"),
             upgrade: parts.extensions.remove(),
             address: parts.extensions.remove().unwrap_or_default(),
         })
+    }
+}
+
+/// A signed request whose key may yet turn out to be retired. Until that is [confirmed](Self::confirm), its
+/// sender may be given only what any stranger would get. The look-up then overlaps the sender's next round trip.
+pub struct Provisional {
+    /// The request.
+    pub request: Signed,
+    key: (Option<Doubt>, Authorization, Keyring),
+}
+
+impl Provisional {
+    /// Whether our notaries are still being asked about the key.
+    pub fn is_in_doubt(&self) -> bool {
+        self.key.0.is_some()
+    }
+
+    /// Waits for them, and refuses a retired key.
+    pub async fn confirm(&self) -> Result<(), MatrixError> {
+        let (doubt, claim, keyring) = &self.key;
+        keys_after(doubt.clone(), claim, keyring).await.map(drop)
+    }
+}
+
+impl<S: Sync> FromRequest<S> for Provisional
+where
+    Keyring: FromRef<S>,
+{
+    type Rejection = MatrixError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
+        let (keyring, (parts, body)) = (Keyring::from_ref(state), request.into_parts());
+        let (claim, doubt) = identify(&parts, &keyring).await?;
+        let keys = keys_after(None, &claim, &keyring).await?;
+        let request = Signed::check((parts, body), &keyring, &claim, &keys).await?;
+        Ok(Self { request, key: (doubt, claim, keyring) })
     }
 }
 
@@ -106,7 +155,8 @@ where
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
         let (parts, body) = request.into_parts();
         let keyring = Keyring::from_ref(state);
-        let (claim, keys) = identify(&parts, &keyring).await?;
+        let (claim, doubt) = identify(&parts, &keyring).await?;
+        let keys = keys_after(doubt, &claim, &keyring).await?;
         Ok(Self {
             origin: claim.origin.clone(),
             key_id: claim.key_id.clone(),
@@ -117,11 +167,11 @@ where
     }
 }
 
-/// Who a request says that it is from, and their keys with the ID that it names.
+/// Who a request says that it is from. The key that it names has been sought.
 async fn identify(
     Parts { headers, extensions, .. }: &Parts,
     keyring: &Keyring,
-) -> Result<(Authorization, Vec<VerifyingKey>), MatrixError> {
+) -> Result<(Authorization, Option<Doubt>), MatrixError> {
     let claim = Authorization::parse(text(headers, header::AUTHORIZATION.as_str()))
         .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
     if claim.destination.as_ref().is_some_and(|named| named != addressee(extensions, keyring)) {
@@ -129,7 +179,20 @@ async fn identify(
     }
     let stapled = text(headers, STAPLED_KEY);
     let name = (claim.origin.as_str(), claim.key_id.as_str());
-    let keys = keyring.keys_for_request(name, stapled, sender_address(extensions)).await;
+    let doubt = keyring.seek_request_key(name, stapled, sender_address(extensions)).await;
+    Ok((claim, doubt))
+}
+
+/// The keys with the ID that a request names, once a doubt about them is settled.
+async fn keys_after(
+    doubt: Option<Doubt>,
+    claim: &Authorization,
+    keyring: &Keyring,
+) -> Result<Vec<VerifyingKey>, MatrixError> {
+    if let Some(doubt) = doubt {
+        doubt.until_settled().await;
+    }
+    let keys = keyring.request_keys(&claim.origin, &claim.key_id);
     if keys.is_empty() {
         let message = format!(
             "cannot get the key {} from {} or a notary: is it in reach, with a TLS certificate \
@@ -139,7 +202,7 @@ async fn identify(
         let retry_after = Duration::from_secs(1).as_millis() as u64;
         return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
     }
-    Ok((claim, keys))
+    Ok(keys)
 }
 
 /// The server that a request must have been signed for.

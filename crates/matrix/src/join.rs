@@ -9,9 +9,9 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, RoomId};
-use roomstate_federation::{MatrixError, Signed, Vouching};
+use roomstate_federation::{MatrixError, Provisional, Signed, Vouching};
 use roomstate_node::join::resident::{
-    Change, MatrixRelay, TemplateRequest, offer_template, take_membership,
+    Change, MatrixRelay, TemplateRequest, lets_strangers_join, offer_template, take_membership,
 };
 use roomstate_node::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
@@ -49,11 +49,28 @@ pub(super) async fn make_join(
     Path((room_id, user)): Path<(RoomId, String)>,
     Query(query): Query<Vec<(String, String)>>,
     vouching: Option<Extension<Vouching>>,
-    request: Signed,
+    provisional: Provisional,
 ) -> Result<Json<TemplateResponse>, MatrixError> {
     let room = matrix.room(&room_id)?;
-    require_version(&room, query.iter().filter(|it| it.0 == "ver").map(|it| it.1.as_str()))?;
-    let (sync, sender) = (matrix.sync.room(&room), request.sender());
+    // A thief of the key could have a public room's template under its own name too.
+    let confirming = async {
+        let needs_key = provisional.is_in_doubt() && !lets_strangers_join(&room).await;
+        if needs_key { provisional.confirm().await } else { Ok(()) }
+    };
+    let making = template(&matrix, &room, (&user, query), vouching, &provisional.request);
+    let (confirmed, template) = tokio::join!(confirming, making);
+    confirmed.and(template).map(Json)
+}
+
+async fn template(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    (user, query): (&str, Vec<(String, String)>),
+    vouching: Option<Extension<Vouching>>,
+    request: &Signed,
+) -> Result<TemplateResponse, MatrixError> {
+    require_version(room, query.iter().filter(|it| it.0 == "ver").map(|it| it.1.as_str()))?;
+    let (sync, sender) = (matrix.sync.room(room), request.sender());
     if !request.is_roomstate {
         room.run_as(sender.clone(), Priority::Join, require_somebody).await?;
     }
@@ -75,8 +92,8 @@ pub(super) async fn make_join(
     };
     let request =
         TemplateRequest { sender, joiner, query, voucher: vouching.map(|it| it.0.server) };
-    let offering = offer_template(&matrix.directory, &matrix.witness_client, &room, request, &user);
-    Ok(Json(TemplateResponse { residents, ..offering.await? }))
+    let offering = offer_template(&matrix.directory, &matrix.witness_client, room, request, user);
+    Ok(TemplateResponse { residents, ..offering.await? })
 }
 
 #[derive(Deserialize)]

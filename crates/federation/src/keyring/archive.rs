@@ -9,6 +9,7 @@ use std::time::Duration;
 use roomstate_event::{Keys, ServerName, VerifyingKey};
 use roomstate_protocol::keys::{ListedKey, MAX_DOCUMENT_BYTES, MAX_PUBLISHED_BYTES};
 use roomstate_protocol::{Now, Time};
+use tokio::sync::watch;
 
 use super::{KeyDocument, Keyring};
 
@@ -38,11 +39,13 @@ struct Held {
     clock: Option<(i64, Time)>,
 }
 
-/// Whether one of our notaries has been asked about a server, since its last new document came.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// Whether our notaries have been asked about a server, since its last new document came.
+#[derive(Clone, Default)]
 pub(super) enum Lookup {
     #[default]
     Due,
+    /// The channel closes when the look-up ends.
+    Running(watch::Receiver<()>),
     Unanswered(Time),
     Answered,
 }
@@ -235,14 +238,16 @@ impl Archive {
     }
 
     pub fn note_lookup(&mut self, server: &str, lookup: Lookup) {
-        self.by_server.get_mut(server).into_iter().for_each(|held| held.lookup = lookup);
+        if let Some(held) = self.by_server.get_mut(server) {
+            held.lookup = lookup;
+        }
     }
 
     /// A key needs no lookup unless all its documents are such as anybody may have brought.
     pub fn lookup_of(&self, server: &str, key_id: &str) -> Lookup {
         let mut listing = self.believed(server).filter(|it| it.document.key(key_id).is_some());
         match self.by_server.get(server) {
-            Some(held) if listing.all(|it| it.source() == Source::Notarised) => held.lookup,
+            Some(held) if listing.all(|it| it.source() == Source::Notarised) => held.lookup.clone(),
             _ => Lookup::Answered,
         }
     }
@@ -315,7 +320,8 @@ impl Archive {
         let dropped = Vec::from_iter(outdated.iter().map(|it| it.name.clone()));
         (self.spare_bytes, self.arrivals) = (bytes, self.arrivals + 1);
         let held = self.by_server.entry(server.into()).or_default();
-        if !held.documents.iter().any(|filed| filed.name == name) {
+        let is_asked_about = matches!(held.lookup, Lookup::Running(_));
+        if !is_asked_about && !held.documents.iter().any(|filed| filed.name == name) {
             held.lookup = Lookup::Due;
         }
         held.documents.retain(|filed| filed.name != name && !dropped.contains(&filed.name));

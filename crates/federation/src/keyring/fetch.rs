@@ -14,7 +14,6 @@ use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
-use super::archive::Lookup;
 use super::notary::{MAX_QUERIED_SERVERS, NotaryAnswer, Query, ServerKeys};
 use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
 use super::{KeyDocument, KeyName, Keyring, Source};
@@ -202,10 +201,6 @@ impl Keyring {
                 self.offer(&document).await;
                 tokio::task::coop::consume_budget().await;
             }
-            if path == QUERY_PATH {
-                let mut archive = self.0.archive.lock();
-                batch.iter().for_each(|(server, _)| archive.note_lookup(server, Lookup::Answered));
-            }
         }
         true
     }
@@ -221,7 +216,8 @@ impl Keyring {
         let lane = if query.server_keys.len() == 1 { Lane::Join } else { Lane::Interactive };
         let request = self.0.client.post(server, path).lane(lane).json(query);
         let request = request.timeout(Timers::DEFAULT.keys.notary_answer);
-        let answer = async { request.send().await?.json::<ServerKeys>().await }.await;
+        let answer = async { request.send().await?.json::<ServerKeys>().await };
+        let answer = self.noting_silence(server, answer).await;
         let answer = answer.inspect_err(|error| tracing::debug!(server, %error, "no keys")).ok()?;
         let documents = answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));
         let documents = documents.filter(|it| query.server_keys.contains_key(it.server()));

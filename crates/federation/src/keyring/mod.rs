@@ -28,6 +28,8 @@ use tokio::sync::watch;
 use self::archive::{Archive, Filed, Put, Source};
 pub use self::borrow::KeySources;
 use self::fetch::Fetches;
+pub(crate) use self::hearsay::Doubt;
+use self::hearsay::Silences;
 pub use self::notary::NotaryAnswer;
 use self::staple::Stapling;
 use crate::{Client, HostPort, now, now_ms};
@@ -67,6 +69,7 @@ struct Inner {
     /// The document that we publish, and how many keys we had retired. Every newcomer asks its witnesses for theirs.
     own: Mutex<Option<(KeyDocument, usize)>>,
     fetches: Mutex<Fetches>,
+    silences: Silences,
     stapling: Stapling,
     save: SaveDocument,
     learnt: watch::Sender<()>,
@@ -97,6 +100,7 @@ impl Keyring {
             archive: Mutex::default(),
             own: Mutex::default(),
             fetches: Mutex::default(),
+            silences: Silences::default(),
             stapling: Stapling::default(),
             save,
             learnt: watch::Sender::new(()),
@@ -251,14 +255,14 @@ impl Keyring {
         self.0.client.signing_key().server()
     }
 
-    /// The keys for checking a request from `address`, from its stapled document or the network
-    /// if need be. There are none if the key is unknown, retired or expired.
-    pub(crate) async fn keys_for_request(
+    /// Seeks the key of a request from `address`, in its stapled document or on the network if need be.
+    /// The [keys](Self::request_keys) that are known then may be stolen, until any doubt is settled.
+    pub(crate) async fn seek_request_key(
         &self,
         (server, key_id): (&str, &str),
         stapled: &str,
         address: Option<IpAddr>,
-    ) -> Vec<VerifyingKey> {
+    ) -> Option<Doubt> {
         let is_known = || !self.request_keys(server, key_id).is_empty();
         // Only a notarised document can travel on with the sender's events.
         if let Some(document) = self.0.stapling.note(server, stapled)
@@ -270,15 +274,12 @@ impl Keyring {
             let _ = if is_known() { offering.now_or_never() } else { Some(offering.await) };
         }
         self.find((server, key_id), address, is_known).await;
-        if is_known() {
-            self.check_hearsay((server, key_id), address).await;
-        }
-        self.request_keys(server, key_id)
+        is_known().then(|| self.doubt_hearsay((server, key_id), address))?
     }
 
     /// The keys that may sign a server's requests now. One that is pinned for requests never
     /// expires, but its own server can retire it.
-    fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
+    pub(crate) fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
         let mut keys =
             Vec::from_iter(self.0.pinned_for_requests.read().with_id(server, key_id).copied());
         for key in self.0.archive.lock().request_keys(server, key_id, now()) {

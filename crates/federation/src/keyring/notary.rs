@@ -35,7 +35,7 @@ const FULL_ANSWER_BYTES: usize = 3 << 20;
 const CONCURRENT_REFRESHES: usize = 32;
 const DAY_MS: i64 = 86_400_000;
 
-/// Matrix's key query. Other servers pass over the two fields that roomstate adds.
+/// Matrix's key query. Other servers pass over the fields that roomstate adds.
 #[derive(Default, Deserialize, Serialize)]
 pub(super) struct Query {
     /// By server, then by key ID. No key ID means all of them.
@@ -47,6 +47,9 @@ pub(super) struct Query {
     /// too. They are not asked as a room's notaries, so no question goes round for ever.
     #[serde(default, rename = "org.roomstate.for_room")]
     pub for_room: bool,
+    /// The asker wants only what we hold already, and at once.
+    #[serde(default, rename = "org.roomstate.only_held")]
+    pub only_held: bool,
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -79,6 +82,10 @@ impl Query {
             by_id.insert(key_id.clone(), Criteria::default());
         }
         query
+    }
+
+    pub fn of_what_is_held(self) -> Self {
+        Self { with_pinned: true, only_held: true, ..self }
     }
 }
 
@@ -165,7 +172,8 @@ impl Keyring {
     }
 
     async fn notarise(&self, query: &Query, address: Option<IpAddr>) -> NotaryAnswer {
-        let others = query.server_keys.iter().filter(|(server, _)| *server != self.own_name());
+        let others =
+            query.server_keys.iter().filter(|it| !query.only_held && it.0 != self.own_name());
         let refreshing = stream::iter(Vec::from_iter(others)).for_each_concurrent(
             CONCURRENT_REFRESHES,
             async |(server, ids)| match query.for_room {

@@ -8,6 +8,7 @@
 mod appointment;
 mod document;
 mod families;
+mod hearsay;
 mod missing;
 mod notarised;
 mod searches;
@@ -16,6 +17,7 @@ mod slots;
 pub use appointment::Appointment;
 pub use document::{KeyDocument, ListedKey, MAX_DOCUMENT_BYTES, MAX_PUBLISHED_BYTES, RetiredKey};
 pub use families::NotaryFamilies;
+pub use hearsay::{HearsayStep, NotaryReply, hearsay_step};
 pub use missing::{MissingKey, MissingKeys};
 pub use notarised::{
     MAX_SPARE_BYTES_IN_ALL, NOTARIES_FIELD, NotarisedKeys, notaries_of, spare_limit,

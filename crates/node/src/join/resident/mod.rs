@@ -23,7 +23,7 @@ use serde::Deserialize;
 use tokio::sync::Semaphore;
 
 pub use self::membership::{Change, MatrixRelay, require_user_of, take_membership};
-pub use self::template::{TemplateRequest, offer_template, unhashed};
+pub use self::template::{TemplateRequest, lets_strangers_join, offer_template, unhashed};
 use super::history::SIGNERS_PAGE_BYTES;
 use crate::directory::Directory;
 use crate::proving::{Proving, Reader};

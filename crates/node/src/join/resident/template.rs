@@ -105,6 +105,12 @@ pub async fn offer_template(
     })
 }
 
+/// Whether any server could have a template.
+pub async fn lets_strangers_join(room: &RoomHandle) -> bool {
+    matches!(room.read_published(None, Published::entries), Ok(Some(_)))
+        || room.run(Priority::Join, |room| room.present().is_public()).await.unwrap_or(false)
+}
+
 /// About how many events the room has, and how many entries the state before a template.
 fn size_at(room: &mut LiveRoom, template: &Pdu) -> Result<(usize, u64), JobError> {
     let state = room.state_after(template.prev_events())?;
