@@ -86,6 +86,7 @@ fn merges_of_the_whole_room_hide_no_join_from_members() {
 }
 
 #[test]
+#[ignore = "an unoptimised seed exceeds its processor time, so .ci/lanes/optimised runs this"]
 fn rooms_that_are_unloaded_under_faults_lose_nothing() {
     simulate(1, 2, &["--many-rooms"]);
 }
