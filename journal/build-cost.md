@@ -6,7 +6,8 @@ We wanted half that time, a program under 50 MB and tests under 5 GB, unless a v
 **The decision.** Nothing has debug information. A release has no link-time optimisation (LTO) between crates and no symbols, and all but the five
 largest crates are compiled as one codegen unit. The program then has 47 MB. **The processor time is not halved: it is 23 minutes.**
 The code has grown since version 0.1, and every setting that saved more time made either the joins or the wait for the build longer.
-The large crates have [since become one unit too](#back-under-50-mb).
+The large crates have [since become one unit too](#back-under-50-mb), and most of them are [now optimised for size](#under-50-mb-again).
+The later sections are about [the wait after an edit](#the-wait-after-an-edit) and [for CI](#the-order-of-ci).
 
 ## The options
 
@@ -73,3 +74,61 @@ A job now costs a few more allocations. Three alternating runs of the command ab
 | Building both programs on 32 cores, once | 5.1 min | **8.7 min** |
 
 So the size costs no speed, but it does cost the wait that we first refused to pay. Boxing with 16 units was not measured, and splitting `node` would be the next thing to try.
+
+## Under 50 MB again
+
+At `e11930f4` the program had 57.7 MB, and nobody had noticed, since only `.ci/package` checked. CI now builds it too.
+
+All figures from here on are from a 32-core machine under a load of 25 to 90, so processor time says more than the wait, and is inflated too.
+For a join's cost we sampled a resident with `perf` during `bench joining --scale 0.02 --visitors kept`, and divided all its samples by those in the
+cryptography, whose code is the same in each variant. The variants ran at the same time, four times.
+
+| At `opt-level = "s"` | Size | A join's cost, against the first row |
+|---|---|---|
+| Eight cold crates, as before | 57.7 MB | |
+| … and `server`, `client`, `users`, `cli`, `offline` and 19 more | 51.4 MB | not measured |
+| … and `matrix`, with `"z"` for `cli`, `client`, ruma and PostgreSQL | 49.9 MB | 0, +4, +5 and +6% |
+| The same, linked with `--icf=all` | 49.1 MB | not measured |
+| The second row with `matrix` and `node` | 45.6 MB | +2, +2, +15 and +18% |
+
+The last row also halves the time in which `node` is compiled, but it slows the joins, so `node` stays at level 3. So do `cli` and `offline`, which hold copies of the
+resolver's generic code: `roomstate resolve` took 3.3 to 3.6 s of processor time with them at `"s"`, and 2.9 to 3.6 s without. The ruma crates that read a join's request stay at level 3 as well.
+Folding identical code gains too little to depend on one linker. Packed relocations cost nothing at run time, but need glibc 2.36, so only the published program has them.
+
+RESULT
+
+## The wait after an edit
+
+With everything optimised, an edit of a function in `node` took 2,000 s of processor time to rebuild. The nine crates of the server are now incremental and unoptimised in the `dev` profile.
+That broke one test: a seed of `simulate --many-rooms` is ended after 120 s of processor time. Its profile was flat, so no single crate or function could mend that.
+
+| Optimised, beside the core | Processor time to rebuild both programs after an edit | Seed 2 of `--many-rooms` | A small `scale` run |
+|---|---|---|---|
+| **Nothing** | 48 s | ended at 120 s | 48 s |
+| `lab` at level 2 | 515 s | ended at 120 s | 11 s |
+| `node` at level 1 | 293 s | 68 s | |
+| `node` and `lab` at level 1 | 333 s | 71 s | 16 s |
+| The same with `lto = "off"`, and one unit for each other crate | 101 s | 95 s | 29 s |
+
+Most of the cost of level 1 is the link-time optimisation within a crate, which is hardly incremental. Without it the seed comes too near its limit.
+So the loop stays unoptimised, and that one test runs in the profile `optimised`, in a lane of its own.
+
+`lab` turns on tokio's `test-util`, so that `cargo build --workspace` and `cargo test --workspace` share all their libraries. A release is built from the package `roomstate-cli` alone, without that feature.
+
+**The chain.** The front ends of `node`, `matrix`, `users`, `client` and `server` ran one after another. Two changes shorten that. The times are processor time for `cargo check`, in single runs.
+
+- `users` needed only an invite's record and preview from `matrix`. Those moved into `node`, which takes `matrix`'s 6 s off the chain.
+- Half of the time for `users` went into proving futures to be `Send`. We meant to box futures at the crates' borders, but those of `users::View` are boxed already. The cost was in the types that they hold:
+  nearly everything reaches the federation client's pool, and through it hyper, quinn and the DNS resolver. With that one field behind `dyn Deref`, `users` fell from 13.7 to 7.0 s.
+  The other crates did not change beyond the noise. The same on eight more types was left unfinished: it needs changes in many files, and `node` failed its check after 26 s, where a whole one takes 25 to 30.
+
+## The order of CI
+
+`.ci/run` took 48 minutes, and its servers mostly waited.
+
+- **Only the build and the installation come before the tests.** The lints, the earlier versions, the optimised simulation, the release and the judge have no clock. They run under `SCHED_IDLE`, on the cores that the
+  build's chain leaves free. `nice` would not do, since it outweighs the servers' own idle threads.
+- **The earlier versions** are built side by side, and only their core is optimised. All four take 2,800 s of processor time, and 32 scenarios of upgrades held with them.
+- **The tests and the scenarios run three at once for every two cores.** No lane with a clock runs beside the tests: see [tests on a slow machine](tests-on-a-slow-machine.md).
+- **The other lanes run beside the scenarios.** Under load they took 473 s (faults), 450 s (the module and the audit), 306 s (surfaces), 222 s (interop) and 15 s (clients).
+- **Long scenarios begin first.** A file of measured times would go stale, so the runner goes by each file's time limit.
