@@ -11,6 +11,8 @@ That locks nothing else, since any room can give a power to any name, under any 
 
 This had been put off as a search of all the room's power levels, which a member cannot make cheaply. But the search ends at the first levels that lack the power or are older than the account, so for a user without power it reads only the present ones.
 
+**What failed.** At first a power counted only above `users_default`, so a default that was raised for a while broke the line. An entry above 0 now counts too.
+
 **What else was weighed.** Reserving the names in the held rooms' power levels, at the loss or the move. A server that has lost its disk holds no room then, and would hand the power out at its next join.
 
 **Test.** The scenarios `move-gives-no-stranger-the-power-of-a-name`, `resident-gives-no-stranger-the-power-of-a-lost-name` and its twin for a member.

@@ -4,6 +4,8 @@ from lib.clients import Person, accept_loss, become_member, homeserver
 from lib.federation import escape, patiently, start_all
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
+LEVELS = "m.room.power_levels"
+
 
 @set_up()
 def register_after_a_loss(server, is_given_back):
@@ -45,8 +47,8 @@ def require_no_older_power(is_member):
         Person(witness, "will").join(room := bob.create(), b)
         bob.set_level(room, ada, 50)
         ada = register_after_a_loss(a, CONTROL)
-        for level in 1, 2:
-            bob.set_level(room, "@other:other.invalid", level)
+        for default in 50, 0:
+            bob.put(room, LEVELS, bob.ok_in(room, "GET", f"state/{LEVELS}/") | {"users_default": default})
         is_member and become_member(a, room, b)
 
     def ban():
@@ -61,7 +63,7 @@ def require_no_older_power(is_member):
 @must_hold
 def resident_gives_no_stranger_the_power_of_a_lost_name():
     """Ada is made a moderator of Bob's public room, which she has yet to join. Her server loses its disk, her name is registered again,
-    and the power levels change twice. That account must not ban until Bob has taken the power and given it anew.
+    and everybody has her level for a while. That account must not ban until Bob has taken the power and given it anew.
     In the control the operator gives her name back."""
     require_no_older_power(is_member=False)
 

@@ -166,11 +166,12 @@ impl<Content: Readable> Levels<'_, Content> {
     }
 }
 
-/// Whether a user has more power than anybody gets who joins. Without `levels`, that is whether it is a creator.
+/// Whether a user has been given a power of its own. Without `levels`, that is whether it is a creator.
 pub fn is_privileged(create: &Pdu, levels: Option<&Pdu>, user: &str) -> bool {
     let levels = Levels { levels, create };
-    levels.outranks_levels(user)
-        || levels.level_of(user) > levels.named("users_default").unwrap_or(0.into())
+    // An entry outlasts a raised default.
+    let usual = levels.named("users_default").unwrap_or(0.into()).min(0.into());
+    levels.outranks_levels(user) || levels.listed("users", user).is_some_and(|it| it > usual)
 }
 
 impl Levels<'_> {

@@ -5,7 +5,7 @@
 use roomstate_event::EventId;
 use roomstate_room::Membership;
 
-use super::offer::beyond;
+use super::log::beyond;
 use crate::{JobError, LiveRoom};
 
 /// Whether the last of our users has left or been removed, by an event to which nothing leads that others have `shown`.

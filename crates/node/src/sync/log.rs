@@ -1,6 +1,6 @@
 //! A room's log as other servers see it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::sync::wire::{self, Heads, LogSummary};
@@ -8,6 +8,9 @@ use roomstate_protocol::sync::{Cursor, Prefixes, Request, Withheld};
 use roomstate_room::{PackedEvent, Position};
 
 use crate::{Access, JobError, LiveRoom, Priority, RoomHandle};
+
+/// How far back from an end of our log we look for events that another server lacks.
+const MOST_SEARCHED: usize = 1 << 16;
 
 /// What is kept beside a room's log. It is brought up to date whenever it is read.
 struct Index {
@@ -74,6 +77,19 @@ pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
         .map(Position::new)
         .rfind(|it| is_replica || !withheld.contains(*it));
     position.map(|position| room.id_at(position))
+}
+
+/// The last events before `end` that `known` does not lead to, the newest first.
+pub(super) fn beyond(room: &LiveRoom, end: Position, known: &[EventId]) -> Vec<Position> {
+    let mut known = HashSet::<_>::from_iter(known.iter().filter_map(|id| room.position(id)));
+    let is_beyond = |position: &Position| {
+        let is_known = known.remove(position);
+        if is_known {
+            known.extend(room.parents_at(*position));
+        }
+        !is_known
+    };
+    Position::FIRST.until(end).rev().take(MOST_SEARCHED).filter(is_beyond).collect()
 }
 
 pub(super) fn waiting_digest(room: &mut LiveRoom) -> Result<u32, JobError> {

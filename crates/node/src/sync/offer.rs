@@ -13,6 +13,7 @@ use roomstate_protocol::sync::wire::Heads;
 
 use super::client::Remote;
 use super::entrants::try_overlooked;
+use super::log::beyond;
 use super::{Syncing, departure};
 use crate::rooms::{is_in_room, join_contacts};
 use crate::{Access, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -21,8 +22,6 @@ use crate::{Access, JobError, LiveRoom, Priority, RoomHandle, Source};
 pub(super) const MAX_OFFERED: usize = 48;
 /// How far back from the end of our log we look for events of our own that a mirror lacks.
 const WINDOW: usize = 1024;
-/// The same for events that a server which refuses us may have overlooked.
-const OVERLOOKED_WINDOW: usize = 1 << 16;
 /// How many of the joins that such a server may lack are offered at once. Chance chooses them.
 const MAX_LATER_JOINS: usize = 7;
 
@@ -129,19 +128,6 @@ fn may_be_news(room: &LiveRoom, removal: Position, server: &str) -> bool {
         Some(origin) if origin == server => room.membership_at(removal).is_none(),
         _ => !is_own_restriction(room, removal),
     }
-}
-
-/// The last events before `end` that `known` does not lead to, the newest first.
-pub(super) fn beyond(room: &LiveRoom, end: Position, known: &[EventId]) -> Vec<Position> {
-    let mut known = HashSet::<_>::from_iter(known.iter().filter_map(|id| room.position(id)));
-    let is_beyond = |position: &Position| {
-        let is_known = known.remove(position);
-        if is_known {
-            known.extend(room.parents_at(*position));
-        }
-        !is_known
-    };
-    Position::FIRST.until(end).rev().take(OVERLOOKED_WINDOW).filter(is_beyond).collect()
 }
 
 /// The copies that a server gets of [`newest_of_others`].

@@ -13,7 +13,7 @@ use roomstate_room::{Membership, StateId};
 use roomstate_store::copied;
 
 use super::client::Remote;
-use super::offer::beyond;
+use super::log::beyond;
 use super::{Syncing, TIMERS};
 use crate::errors::MAY_HAVE_LOST;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};

@@ -131,7 +131,8 @@ fn a_room_that_is_being_joined_and_joined_again() {
             contact.on(endpoint, async |_| not_now());
         }
         // It is not acknowledged while only the contact has the room.
-        assert!(people[0].post(&join, json!({})).retry_after || !is_first);
+        let joined = people[0].post(&join, json!({}));
+        assert!(joined.retry_after || !is_first && joined.status == 200);
         // The few events that a returning server lacks may come by other ways.
         assert!(!(truth.is_given_to(&people[0]) && is_first));
         truth.assert_kept_from(&people[1]);
