@@ -25,6 +25,13 @@ That had two faults.
 One answer of `timestamp_to_event` also covers a whole hole, since the follower has nothing between the time asked and the event that it names. A batch with a hole of 29 events takes
 4 questions, and one that was dropped whole takes 1.
 
+## What was measured
+
+| | Before | After |
+|---|---|---|
+| Distinct questions for a backlog of 300 messages, on Synapse 1.167.1 | 300 | 27 |
+| Seed 719835293, whose trace differs since the change but still has the chain of 1,500 events | 2,766 `GET /event` from one resident | About 700 questions of all three kinds, from all servers together |
+
 ## The cases that need care
 
 - **Two events with one timestamp.** Synapse names only one. The other is asked for by `GET /event`, and sent three times if no page shows it.

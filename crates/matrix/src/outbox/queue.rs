@@ -151,7 +151,12 @@ pub(super) fn with_owed(
     name: &ServerName,
     note: impl FnOnce(&mut Owed),
 ) -> Result<(), JobError> {
-    with_lists(room, |lists, _| Ok(lists.by_follower.get_mut(name).map_or((), note)))
+    with_lists(room, |lists, _| {
+        if let Some(owed) = lists.by_follower.get_mut(name) {
+            note(owed);
+        }
+        Ok(())
+    })
 }
 
 /// The event that one of these carries, if that is a carrier which a follower was sent lately.
