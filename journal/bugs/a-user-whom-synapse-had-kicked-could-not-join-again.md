@@ -19,6 +19,9 @@
 **Fix.** While a server has shut us out by rule 13, or a removal waits, a leave goes through that server. If it refuses, the users' index notes that this join has ended elsewhere, as it does for a declined invite.
 Any other membership in our copy ends the note, and so does a join that succeeds.
 
-**Test.** The scenario `user-kicked-during-an-outage-can-leave`.
+**What failed.** At first we took the refusal as final. But an ACL gets the same 403, and can be lifted. The user then stayed joined for everybody else, as a model that tested the fix showed.
+So the leave is owed, like a declined invite, until our copy has another membership of that user, or the user joins again.
 
-**Cost.** If that server refuses us only for a while, as by an ACL that is lifted, the others still have the user as joined until it leaves once more.
+**Test.** The scenarios `user-kicked-during-an-outage-can-leave`, `leave-under-an-acl-is-made-once-that-is-lifted` and `join-takes-back-a-leave-that-an-acl-has-refused`.
+
+**Cost.** After a true kick, that server is asked in vain every five minutes for a week.

@@ -298,8 +298,10 @@ def endless_gaps_silence_nobody():
             home.tell(room), time.sleep(1)
     attack, times, said = Background(make_gaps), [time.monotonic()], []
     while time.monotonic() < end:
+        has_crossed = bool(assumptions(server, room))
         if (reply := try_say(server, room)).status == 200:
             times.append(time.monotonic()), said.append(reply.json["event_id"])
+        require(reply.status == 200 or not has_crossed, f"after the first crossing a message gets {reply}")
         time.sleep(0.5)
     attack.result()
     longest = max(later - earlier for earlier, later in zip(times, [*times[1:], end]))

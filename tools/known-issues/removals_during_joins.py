@@ -4,7 +4,7 @@ import time
 from urllib.parse import unquote
 
 from lib.clients import Person, homeserver
-from lib.federation import escape
+from lib.federation import ATTACKER, escape
 from lib.gaps import Home, start_together
 from lib.members import Front, Links
 from lib.scenarios import (
@@ -15,6 +15,7 @@ from lib.scenarios import (
     require,
     run,
     set_up,
+    throughout,
     within,
 )
 
@@ -111,5 +112,47 @@ def user_kicked_during_an_outage_can_leave():
     eventually(20, lambda: sam.await_event(room, ada.say(room)))
 
 
-run([user_kicked_while_the_last_page_travels_can_join_again, user_kicked_before_the_history_is_given_can_join_again,
+@set_up()
+def leave_under_an_acl():
+    """Synapse denies Ada's server while that is down, and she leaves. Al, its other user, stays."""
+    server = homeserver("A")
+    server.name = f"{ATTACKER}:{server.port}"  # an ACL ignores ports, so it needs another address than Synapse's
+    for flag in "--name", "--listen":
+        server.flags[server.flags.index(flag) + 1] = server.name
+    sam, ada = sam_and_ada(Home(), server)
+    ada.join(room := sam.create(), sam.server), (al := Person(server, "al")).join(room, sam.server)
+    sam.await_event(room, al.say(room))
+    server.kill(), sam.say(room), set_acl(sam, room, [] if CONTROL else [ATTACKER]), sam.say(room)
+    sam.server.stop(), sam.server.start(), server.start()
+    require(within(30, lambda: CONTROL or al.try_to_say(room).status == 503), "the server does not notice the ACL")
+    require((reply := ada.ask_in(room, "POST", "leave", {})).status == 200, f"her leave gets {reply}")
+    return ada, room, sam
+
+
+def set_acl(sam, room, denied):
+    sam.put(room, "m.room.server_acl", {"allow": ["*"], "allow_ip_literals": True, "deny": denied})
+
+
+@must_hold
+def leave_under_an_acl_is_made_once_that_is_lifted():
+    """In the control the ACL denies nobody."""
+    ada, room, sam = leave_under_an_acl()
+    set_acl(sam, room, [])
+    require(within(60, lambda: sam.membership(room, ada) == "leave"), "Synapse still has her as joined")
+
+
+@must_hold
+def join_takes_back_a_leave_that_an_acl_has_refused():
+    """She joins again as soon as the ACL is lifted, and must stay. In the control the ACL denies nobody."""
+    ada, room, sam = leave_under_an_acl()
+    set_acl(sam, room, [])
+    require_way_back(ada, room, sam)
+
+    def check():
+        require(sam.membership(room, ada) == "join" and room in ada.ok("GET", "joined_rooms")["joined_rooms"], "she is out again")
+    throughout(10, check)
+
+
+run([leave_under_an_acl_is_made_once_that_is_lifted, join_takes_back_a_leave_that_an_acl_has_refused,
+     user_kicked_while_the_last_page_travels_can_join_again, user_kicked_before_the_history_is_given_can_join_again,
      user_kicked_during_an_outage_can_join_again, user_kicked_during_an_outage_can_leave], seconds=240)

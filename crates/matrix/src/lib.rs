@@ -60,7 +60,7 @@ pub use self::assuming::{has_undelivered_setting, stranded_beside};
 pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
-pub use self::handshake::declines::owe_leave;
+pub use self::handshake::declines::{drop_refused_leave, owe_leave, owe_refused_leave};
 pub use self::handshake::{change_through, takers_of_leave};
 pub use self::invites::sending::may_be_passed_over;
 pub use self::invites::standing::{InvitersAhead, has_ended_at, inviters_ahead, is_invite_unfed};

@@ -39,6 +39,9 @@ struct Decline {
     /// Whether this server had no join of that user, so that one from before it is a forgotten one.
     #[serde(default)]
     knew_no_join: bool,
+    /// Whether its takers have shut this server out. An ACL can be lifted, so their refusal is not final then.
+    #[serde(default)]
+    is_shut_out: bool,
     /// The inviter comes first.
     takers: Vec<ServerName>,
     /// The inviters that retry.
@@ -81,6 +84,7 @@ pub(crate) async fn close_and_owe(
         ends,
         deliveries: invites.iter().map(Invite::delivery).collect(),
         knew_no_join: membership.as_deref() != Some("join"),
+        is_shut_out: false,
         takers: failures.iter().map(|it| it.0.clone()).collect(),
         retrying: (invites.iter().filter(|it| it.is_retried))
             .filter_map(|it| server_of(&it.sender).map(Into::into))
@@ -98,18 +102,43 @@ pub async fn owe_leave(
     join: EventId,
     takers: Vec<ServerName>,
 ) -> Result<(), MatrixError> {
-    let decline = Decline {
-        room_id: room_id.clone(),
-        user_id: user.into(),
-        ends: vec![join],
-        deliveries: Vec::new(),
-        knew_no_join: true,
-        takers,
-        retrying: Vec::new(),
-        content: "{}".into(),
-        owed_since_ts: now_ms(),
+    owe(matrix, Decline::of_join((room_id, user), join, takers)).await
+}
+
+/// Owes the leave of a user who is joined in our copy of a room, since the `takers` that have shut this server out
+/// refuse it. It is over once that copy has another membership of the user, such as the kick.
+pub async fn owe_refused_leave(
+    matrix: &Matrix,
+    (room_id, user): (&RoomId, &str),
+    takers: Vec<ServerName>,
+) -> Result<(), MatrixError> {
+    let entry = own_entry(matrix, room_id, user).await?;
+    let Some(join) = entry.filter(|it| membership_of(it).as_deref() == Some("join")) else {
+        return Ok(());
     };
-    owe(matrix, decline).await
+    if refused_leaves(matrix, (room_id, user)).await?.iter().any(|it| it.ends == [join.id()]) {
+        return Ok(());
+    }
+    let decline = Decline::of_join((room_id, user), join.id(), takers);
+    owe(matrix, Decline { knew_no_join: false, is_shut_out: true, ..decline }).await
+}
+
+/// Drops such a leave, since its user has joined again. Says whether one was owed.
+pub async fn drop_refused_leave(
+    matrix: &Matrix,
+    who: (&RoomId, &str),
+) -> Result<bool, MatrixError> {
+    let owed = refused_leaves(matrix, who).await?;
+    for decline in &owed {
+        delete(matrix, decline).await?;
+    }
+    Ok(!owed.is_empty())
+}
+
+async fn refused_leaves(matrix: &Matrix, who: (&RoomId, &str)) -> Result<Vec<Decline>, JobError> {
+    let mut owed = stored(matrix).await?;
+    owed.retain(|it| it.is_shut_out && (&it.room_id, &*it.user_id) == who);
+    Ok(owed)
 }
 
 async fn owe(matrix: &Matrix, decline: Decline) -> Result<(), MatrixError> {
@@ -164,6 +193,21 @@ async fn keep_offering(matrix: Matrix, decline: Decline) {
 }
 
 impl Decline {
+    fn of_join((room_id, user): (&RoomId, &str), join: EventId, takers: Vec<ServerName>) -> Self {
+        Self {
+            room_id: room_id.clone(),
+            user_id: user.into(),
+            ends: vec![join],
+            deliveries: Vec::new(),
+            knew_no_join: true,
+            is_shut_out: false,
+            takers,
+            retrying: Vec::new(),
+            content: "{}".into(),
+            owed_since_ts: now_ms(),
+        }
+    }
+
     /// Closes what it turns down. A crash or a lost disk can leave that open.
     async fn close(&self, matrix: &Matrix) -> Result<(), MatrixError> {
         close_deliveries(matrix, (&self.room_id, &self.user_id), &self.deliveries).await?;
@@ -199,7 +243,7 @@ impl Decline {
                 Err(error) => residents.note_failure(resident, error),
             }
         }
-        let is_refused = is_settled && are_final(&residents.failures);
+        let is_refused = is_settled && !self.is_shut_out && are_final(&residents.failures);
         Ok(if is_refused { Progress::Refused } else { Progress::Owed })
     }
 
@@ -249,6 +293,10 @@ impl Decline {
             || matrix.joins.is_pending_for(room_id, user).await?
         {
             return Ok(Some(Progress::Owed));
+        }
+        if self.is_shut_out {
+            let entry = own_entry(matrix, room_id, user).await?;
+            return Ok(entry.is_none_or(|it| !ends.contains(&it.id())).then_some(Progress::Over));
         }
         if !is_in(matrix, room_id).await? {
             return Ok(None);
@@ -332,6 +380,7 @@ mod tests {
             ends: Vec::new(),
             deliveries: Vec::new(),
             knew_no_join: true,
+            is_shut_out: false,
             takers: vec![if ts < 3 { "honest" } else { "junk" }.into()],
             retrying: Vec::new(),
             content: "{}".into(),

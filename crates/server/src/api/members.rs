@@ -131,7 +131,15 @@ pub(super) async fn change_to(
         via.clone_from(&removers);
     }
     if via.is_empty() {
-        return send_draft(server, room_id, draft, txn_id, renew_bans).await;
+        let user = user_id.clone();
+        let sent = send_draft(server, room_id, draft, txn_id, renew_bans).await?;
+        // The users' index is not started for this, on a server that has no other use for it.
+        if own_change == Some(Change::Join)
+            && roomstate_matrix::drop_refused_leave(&server.matrix, (room_id, &user)).await?
+        {
+            note_return(server, room_id, &user).await?;
+        }
+        return Ok(sent);
     }
     let change = own_change.ok_or_else(|| {
         MatrixError::invalid_param(
@@ -163,6 +171,7 @@ pub(super) async fn change_to(
     if changed.as_ref().is_err_and(|it| it.status == 403)
         && via.iter().any(|it| removers.contains(it))
     {
+        roomstate_matrix::owe_refused_leave(&server.matrix, (room_id, user_id), removers).await?;
         server.users()?.note_unseen_removal(user_id, room_id, true).await?;
     }
     let (event, room_state) =
@@ -180,6 +189,20 @@ pub(super) async fn change_to(
     let mut sent = Sent::of(&event, copies, room_state)?;
     sent.0.label = label;
     Ok(sent)
+}
+
+/// Takes back a leave that was refused, once its user has joined again. That join may be the old event.
+pub(super) async fn note_return(
+    server: &Server,
+    room_id: &RoomId,
+    user: &str,
+) -> Result<(), MatrixError> {
+    let users = server.users()?;
+    if users.has_unseen_removal(user, room_id).await? {
+        roomstate_matrix::drop_refused_leave(&server.matrix, (room_id, user)).await?;
+        users.note_unseen_removal(user, room_id, false).await?;
+    }
+    Ok(())
 }
 
 /// See [`servers_that_removed_us`].

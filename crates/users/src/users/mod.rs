@@ -183,6 +183,12 @@ impl Users {
         self.following().await?.index.save(change).await
     }
 
+    /// Whether [such a note](Self::note_unseen_removal) stands.
+    pub async fn has_unseen_removal(&self, user: &str, room_id: &RoomId) -> Result<bool, JobError> {
+        let room = self.following().await?.index.room_of(user, room_id);
+        Ok(room.is_some_and(|it| it.entry.has_unseen_removal()))
+    }
+
     /// Notes whether a user is out of a room whose copy here has its join. No event can say so there, since
     /// that copy is old. Any other membership in the copy ends the note.
     pub async fn note_unseen_removal(

@@ -19,7 +19,7 @@ use roomstate_protocol::join::spreading::HOLDERS_WANTED;
 use roomstate_users::JoinBasis;
 
 use self::interrupted::Attempt;
-use super::members::removers_of;
+use super::members::{note_return, removers_of};
 use super::rooms::send_event;
 use crate::Server;
 
@@ -232,7 +232,7 @@ pub(super) async fn join(
         })?;
         server.replicas().save_copies(&[joined.0.to_json().into()]).await?;
     }
-    server.users()?.note_unseen_removal(&draft.sender, &room_id, false).await?;
+    note_return(&server, &room_id, &draft.sender).await?;
     require_second_disk(&server, &room_id, &draft.sender)?;
     Ok(basis_of(&server, &room_id))
 }
