@@ -1,11 +1,12 @@
-"""A decline that follows an interrupted acceptance."""
+"""The acceptance of an invite is interrupted after the inviter's server has taken the join."""
+import threading
 import time
 
-from lib.clients import Person, homeserver
-from lib.federation import Server, require_alike, start_all
+from lib.clients import Person, accept_loss, homeserver
+from lib.federation import Server, escape, require_alike, start_all
 from lib.members import Front, Links
 from lib.replicas import Machine
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
+from lib.scenarios import CONTROL, Background, eventually, must_hold, require, run, set_up, within
 
 
 @must_hold
@@ -42,4 +43,32 @@ def leave_after_an_interrupted_join_outlasts_the_contact_s_lost_disk():
     eventually(30, lambda: require(other.membership(room, ada.id) == "leave", "her leave got 200, and she is still joined"))
 
 
-run([leave_after_an_interrupted_join_outlasts_the_contact_s_lost_disk])
+@must_hold
+def replica_finishes_a_join_that_its_lost_disk_had_begun():
+    """An invited user of a replica joins. The contact takes the join, and the replica loses its disk before the answer. The invite is used up,
+    so the user must get the room without asking again. In the control the replica only crashes."""
+    def meddle(endpoint, _, forward):
+        if endpoint == "join" and not taken.is_set():
+            forward(), taken.set(), time.sleep(5)
+            return 503, b"{}"
+        return forward() if endpoint in ("history", "log", "packed", "chunk") else None
+
+    with set_up():
+        links, host, taken = Links(), homeserver("A"), threading.Event()
+        group = [homeserver(f"R{number}", links=links) for number in (1, 2, 3)]
+        for replica in group:
+            replica.name_as("replica", group)
+        Front(links, server := group[0], host).meddle = meddle
+        start_all([host, *group])
+        ada, bob = Person(host, "ada"), Person(server, "bob")
+        room = ada.create(preset="private_chat", invite=[bob.id])
+        require(within(20, lambda: room in bob.sync()["invite"]), "the invite does not come")
+        Background(bob.ask, "POST", f"join/{escape(room)}", {})
+        require(taken.wait(20), "the join is not sent")
+        server.kill() if CONTROL else server.wipe()
+        require(within(10, lambda: ada.membership(room, bob) == "join"), "the join is not taken")
+        accept_loss(server.start())
+    eventually(70, lambda: require(bob.sync() and bob.places[room] == "join", f"his client has the room under `{bob.places[room]}`, and A has him joined"))
+
+
+run([leave_after_an_interrupted_join_outlasts_the_contact_s_lost_disk, replica_finishes_a_join_that_its_lost_disk_had_begun])

@@ -247,6 +247,7 @@ async fn restore_row(server: Arc<Server>, row: Row) -> Result<(), JobError> {
         }
         tables::APPOINTMENTS => server.keys().restore_appointment(&row.key),
         tables::APPROVALS => server.keys().restore_approval(&row.value),
+        tables::CLIENT_JOIN_ATTEMPTS => crate::api::client_joins::restore(&server, &row).await?,
         tables::CONVICTIONS => server.witness.convictions().restore(&row.value),
         tables::OWN_KEYS if borrows_keys => server.keys().restore_own_key(&row.key),
         tables::ASSUMPTIONS => crate::assumed::restore(&server.rooms, row).await?,

@@ -460,6 +460,7 @@ fn make_row(node: &Node, table: Table, host: &Node) -> bool {
         tables::OWN_KEYS => {}
         tables::ACCOUNTS
         | tables::ALIASES
+        | tables::CLIENT_JOIN_ATTEMPTS
         | tables::RETIRED_TOKENS
         | tables::CONVICTIONS
         | tables::FRAUD_PROOFS

@@ -131,7 +131,10 @@ async fn attempt(
     joins.residency.replicas.require_heard().await?;
     // A room that has removed this server is not joined again behind its operator's back.
     if let Some(status) = joins.get(&room_id).ok().and_then(|join| join.status()) {
-        if status.withdrawn.is_none() {
+        // A client's join is given up if it stalls, and this one has to be made then.
+        if status.is_unverified() && status.user != format!("@roomstate:{}", joins.name()) {
+            return Err(Joins::still_fetching().into());
+        } else if status.withdrawn.is_none() {
             drop(joins.go_on(&room_id, Stage::Resident).await?);
         }
         return Ok(room_id);

@@ -161,7 +161,7 @@ impl Newcomer {
             self.contacts().any(|(name, it)| it.template.is_some() && !spared.contains(name))
                 || self.attempts.iter().any(Attempt::is_welcomed);
         let will_plain_do = self.will_plain_join_do();
-        if has_hope || !will_plain_do && !(spared.is_empty() && self.is_refused_by_most()) {
+        if has_hope || !(will_plain_do || spared.is_empty() && self.is_refused_by_most()) {
             return false;
         }
         let since = *self.refused_since.get_or_insert(self.clock.now.time);

@@ -18,7 +18,7 @@ super::declare! {
     /// By room, the size at which a client's join was given up. It is 0 while one is under way.
     CLIENT_JOINS = "client joins", Pending, ThisDisk, Plain;
     /// Each `Attempt`, by a JSON pair of its room ID and its user.
-    CLIENT_JOIN_ATTEMPTS = "client join attempts", Pending, ThisDisk, Plain;
+    CLIENT_JOIN_ATTEMPTS = "client join attempts", Pending, Copied, Content;
     /// Each `Row`, by its number's place in the ring. No replica has it.
     CLIENT_TRANSACTIONS = "client transactions", Lasting, Derived, Plain;
     /// What each fraud proof shows, by the server that it convicts.

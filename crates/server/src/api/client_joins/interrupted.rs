@@ -1,16 +1,19 @@
 //! A client's request to join, kept for as long as a contact may have a join of it that this server has not verified.
+//! The replicas keep it too.
 
 use std::io;
 use std::time::Duration;
 
 use roomstate_event::{RoomId, ServerName};
-use roomstate_federation::{HostPort, now_ms};
+use roomstate_federation::{ClientError, HostPort, now_ms};
 use roomstate_matrix::MEMBER;
 use roomstate_node::join::MAX_CONTACTS;
+use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Condition, Draft, JobError};
+use roomstate_protocol::join::TemplateQuery;
 use roomstate_protocol::{Backoff, Timers};
-use roomstate_store::Database;
 use roomstate_store::tables::CLIENT_JOIN_ATTEMPTS;
+use roomstate_store::{Database, copied};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
@@ -28,6 +31,9 @@ pub(super) struct Attempt {
     /// Whether its user has left or declined since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_left: bool,
+    /// Whether a replica has handed it back, so that the join events went with the disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_restored: bool,
 }
 
 impl Attempt {
@@ -46,12 +52,25 @@ impl Attempt {
             content,
             asked_ms: now_ms(),
             has_left: false,
+            is_restored: false,
         };
         let earlier =
             Self::stored(server, room_id, &draft.sender).await?.into_iter().flat_map(|it| it.via);
         attempt.via.extend(earlier.filter(|it| !via.contains(it)));
         attempt.via.truncate(MAX_CONTACTS);
-        attempt.store(server).await
+        let attempt = attempt.store(server).await?;
+        // A join goes ahead without copies.
+        let patience = Timers::DEFAULT.join.template_patience;
+        let _ = tokio::time::timeout(patience, server.replicas().save_records(None)).await;
+        Ok(attempt)
+    }
+
+    /// Takes up one that a replica has handed back, unless a newer request has taken its place.
+    pub async fn restore(server: &Server, row: &copied::Row) -> Result<Option<Self>, JobError> {
+        let Ok(attempt) = serde_json::from_slice::<Self>(&row.value) else { return Ok(None) };
+        let restored = Self { is_restored: true, ..attempt.clone() };
+        let current = attempt.replace_by(server, restored).await?;
+        Ok(current.is_restored.then_some(current))
     }
 
     /// Has further servers asked, since a contact may lose the join after it has passed it on. An attempt
@@ -70,16 +89,22 @@ impl Attempt {
         if wider == self {
             return Ok(self);
         }
+        self.replace_by(server, wider).await
+    }
+
+    /// Returns the one that counts for the caller, which is this one if it is no longer the newest.
+    async fn replace_by(self, server: &Server, new: Self) -> Result<Self, JobError> {
         let replace = move |records: &mut Database| {
             if !self.is_newest(records)? {
                 return Ok(self);
             }
-            records.put(
+            copied::put(
+                records,
                 CLIENT_JOIN_ATTEMPTS,
                 &key(&self.room_id, &self.user),
-                &serde_json::to_vec(&wider)?,
+                &serde_json::to_vec(&new)?,
             )?;
-            Ok(wider)
+            Ok(new)
         };
         server.records().run(replace).await
     }
@@ -129,28 +154,57 @@ impl Attempt {
     /// Asks the contacts until they tell, or the attempt is over.
     pub async fn turns_out_taken(&self, server: &Server, pauses: &mut Backoff) -> bool {
         let Self { room_id, user, via, asked_ms, .. } = self;
+        let has_unverified =
+            async || server.joins.has_unverified(room_id, user).await.unwrap_or(false);
         let is_open = async || {
             now_ms() - asked_ms < LIFETIME.as_millis() as i64
                 && Self::stored(server, room_id, user)
                     .await
                     .is_ok_and(|it| it.as_ref() == Some(self))
-                && server.joins.has_unverified(room_id, user).await.unwrap_or(false)
+                && (self.may_have_lost_its_join(server) || has_unverified().await)
         };
         while is_open().await {
             let pause = pauses.fail(&mut rand::rng());
             tokio::time::sleep(pause).await;
-            if let Some(is_taken) = server.joins.is_unverified_taken(room_id, user, via).await {
+            let is_taken = match self.is_restored && !has_unverified().await {
+                true => self.has_place_in_room(server).await,
+                false => server.joins.is_unverified_taken(room_id, user, via).await,
+            };
+            if let Some(is_taken) = is_taken {
                 return is_taken && is_open().await;
             }
         }
         false
     }
 
+    fn may_have_lost_its_join(&self, server: &Server) -> bool {
+        let status = server.joins.get(&self.room_id).ok().and_then(|it| it.status());
+        self.is_restored && status.is_none_or(|it| it.withdrawn.is_some())
+    }
+
+    /// Whether the user is joined or invited, by the first contact that can tell. Only such a user could leave.
+    async fn has_place_in_room(&self, server: &Server) -> Option<bool> {
+        (!server.losses().may_lack_anything() && server.replicas().has_room_list()).then_some(())?;
+        // That leave would turn down an invite which its user has not answered.
+        if self.has_left && !server.matrix.inviters(&self.room_id, &self.user).is_empty() {
+            return Some(false);
+        }
+        let (subject, query) = (("leave", &self.room_id, &*self.user), TemplateQuery::default());
+        for name in &self.via {
+            match ask_for_template(server.client(), name, subject, &query).await {
+                Ok(_) => return Some(true),
+                Err(ClientError::Refused(it)) if it.status == 403 => return Some(false),
+                Err(_) => {}
+            }
+        }
+        None
+    }
+
     pub async fn end(self, server: &Server) {
         let delete = server.records().run(move |records| {
             let is_newest = self.is_newest(records)?;
             if is_newest {
-                records.delete(CLIENT_JOIN_ATTEMPTS, &key(&self.room_id, &self.user))
+                copied::delete(records, CLIENT_JOIN_ATTEMPTS, &key(&self.room_id, &self.user))
             } else {
                 Ok(())
             }
@@ -168,7 +222,7 @@ impl Attempt {
         let (key, row) = (key(&self.room_id, &self.user), self.clone());
         server
             .records()
-            .run(move |it| it.put(CLIENT_JOIN_ATTEMPTS, &key, &serde_json::to_vec(&row)?))
+            .run(move |it| copied::put(it, CLIENT_JOIN_ATTEMPTS, &key, &serde_json::to_vec(&row)?))
             .await?;
         Ok(self)
     }

@@ -13,9 +13,10 @@ use roomstate_federation::{HostPort, MatrixError};
 use roomstate_matrix::{Change, change_through};
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Stage};
 use roomstate_node::rooms::{Act, remaining_without_us, require_current};
-use roomstate_node::{Draft, Priority, errors};
+use roomstate_node::{Draft, JobError, Priority, errors};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::spreading::HOLDERS_WANTED;
+use roomstate_store::copied::Row;
 use roomstate_users::JoinBasis;
 
 use self::interrupted::Attempt;
@@ -35,6 +36,14 @@ pub(crate) async fn resume(server: Arc<Server>) {
     for attempt in Attempt::all(&server).await {
         server.spawn(finish_if_taken(server.clone(), attempt));
     }
+}
+
+/// Takes up a client's join that a replica has handed back.
+pub(crate) async fn restore(server: &Arc<Server>, row: &Row) -> Result<(), JobError> {
+    if let Some(attempt) = Attempt::restore(server, row).await? {
+        server.spawn(finish_if_taken(server.clone(), attempt));
+    }
+    Ok(())
 }
 
 /// Has a user's unverified join followed by a leave instead, if that join turns out to be taken.
