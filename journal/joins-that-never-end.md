@@ -46,7 +46,9 @@ If the contact's next template cites it, the same event is sent again, and the r
 
 Progress means that the set of ancestors which the join lacks has changed. Counting the room's events would have let ordinary talk keep a dead join alive.
 
-The client has had its 200 by the time of the stall, and learns the cause only from its next join. A first answer that names it would be better, but the server cannot know it that early.
+The first version left closed rooms after two minutes too. One plain member's server was then down for three minutes, and the invite was gone for good. Such a join is now kept for an hour.
+
+The client has had its 200 by the time of the stall, and learns the cause only from its next request. A first answer that names it would be better, but the server cannot know it that early.
 
 ## Contacts that cannot help
 

@@ -6,7 +6,16 @@ from lib.clients import Person, accept_loss, homeserver
 from lib.federation import Server, escape, require_alike, start_all
 from lib.members import Front, Links
 from lib.replicas import Machine
-from lib.scenarios import CONTROL, Background, eventually, must_hold, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    within,
+)
 
 
 @must_hold

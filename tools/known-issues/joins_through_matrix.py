@@ -6,10 +6,26 @@ import time
 
 from lib.clients import MEMBER, Person, homeserver
 from lib.federation import Server, escape, in_room
-from lib.gaps import Home, await_event, cross_by_hand, following, make_gap, start_together
+from lib.gaps import (
+    Home,
+    await_event,
+    cross_by_hand,
+    following,
+    make_gap,
+    start_together,
+)
 from lib.joins import join_status
 from lib.members import Front, Links
-from lib.scenarios import CONTROL, Background, eventually, must_hold, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    within,
+)
 from lib.tellers import Teller
 
 
@@ -138,8 +154,9 @@ def failed_join_is_finished_with_the_same_event():
 
 @must_hold
 def stalled_join_of_a_client_leaves_and_the_operator_s_waits_for_a_cure():
-    """People talk in a purged room, and in one with an event whose key is lost. A client joins the first, and two servers join one each by
-    `auto_join`. All must be told the cause and the cure, and only the client may leave. In the control nothing is purged or lost."""
+    """People talk in a purged public room, and in a closed one with an event whose key is lost. A client joins both, and two servers join one
+    each by `auto_join`. All must be told the cause and the cure. Only the client may leave, and not the room to which it was invited.
+    In the control nothing is purged or lost."""
     def talk():
         while True:
             home.tell(purged), home.tell(keyless), time.sleep(1)
@@ -148,6 +165,7 @@ def stalled_join_of_a_client_leaves_and_the_operator_s_waits_for_a_cure():
         start_together(home := Home(), server := homeserver("A"))
         purged, keyless, ada = home.create(), home.create(), Person(server, "ada")
         gone = visit(home, keyless)
+        home.send(keyless, "m.room.join_rules", {"join_rule": "invite"}, "")
         if not CONTROL:
             make_gap(home, purged, [])
             gone.shown = None
@@ -156,8 +174,10 @@ def stalled_join_of_a_client_leaves_and_the_operator_s_waits_for_a_cure():
             witness.flags.append(f'--set=auto_join=["{room}?via={home.name}"]')
             witness.user = f"@roomstate:{witness.name}"
         start_together(*witnesses.values())
+        for user in ada.id, witnesses[keyless].user:
+            home.do(keyless, "invite", user_id=user)
         Background(talk)
-    reply = try_to_join(ada, purged, home)
+    accepted, reply = try_to_join(ada, keyless, home), try_to_join(ada, purged, home)
     if CONTROL:
         return require_talks(ada, purged, reply)
     require(within(180, lambda: membership(home, purged, ada.id) == "leave"), f"her join got {reply.status}, and a message gets {ada.try_to_say(purged)}")
@@ -169,7 +189,10 @@ def stalled_join_of_a_client_leaves_and_the_operator_s_waits_for_a_cure():
     for room, cure in (purged, "assume.from"), (keyless, f"`federation.notaries`, best {home.name}"):
         witness = witnesses[room]
         require(cure in (join := witness.join(room, [home], "resident", 60)).last.get("error", ""), f"{witness}'s request ends with {join.last}")
-        require(membership_events(home, room, witness.user) == 1, f"{witness} has left")
+        require(membership_events(home, room, witness.user) == 1 + (room == keyless), f"{witness} has left")
+    require(b"federation.notaries" in (reply := ada.try_to_say(keyless)).body, f"in the closed room a message gets {reply}")
+    server.kill(), server.name_as("notary", [home]), server.start()
+    require_talks(ada, keyless, accepted)
     cross_by_hand(witnesses[purged], purged, home, join_status(witnesses[purged], purged)["event_id"])
     witnesses[keyless].kill(), witnesses[keyless].name_as("notary", [home]), witnesses[keyless].start()
     for room, witness in witnesses.items():

@@ -208,7 +208,7 @@ impl Server {
     /// whose join is about to fetch the room.
     pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, MatrixError> {
         self.directory.own_room(room_id).map_err(|error| match self.joins.is_fetching(room_id) {
-            true => join::Joins::still_fetching().into(),
+            true => self.joins.still_fetching(room_id).into(),
             false => error.into(),
         })
     }
@@ -263,7 +263,7 @@ impl Server {
             self.members.require_not_owed(room.room_id(), transaction)?;
         }
         if self.joins.is_pending_for(room.room_id(), &draft.sender).await? {
-            return Err(join::Joins::still_fetching().into());
+            return Err(self.joins.still_fetching(room.room_id()).into());
         }
         let asked_ts = roomstate_federation::now_ms();
         let may_be_spared = txn_id.is_none() && draft.condition != Condition::WhileJoined;

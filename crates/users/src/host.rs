@@ -55,6 +55,9 @@ pub trait Host: Send + Sync + 'static {
     /// Changes whenever an invite from another server has come or gone.
     fn watch_invites(&self) -> watch::Receiver<()>;
 
+    /// The refusal of a request that needs a room which a join is fetching.
+    fn still_fetching(&self, room_id: &RoomId) -> JobError;
+
     /// Whether a join of the room has begun, and this server is not its resident yet.
     fn is_joining(&self, room_id: &RoomId) -> bool;
 }

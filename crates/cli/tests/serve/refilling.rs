@@ -468,6 +468,7 @@ fn make_row(node: &Node, table: Table, host: &Node) -> bool {
         | tables::OWED_DECLINES
         | tables::OWED_INVITES
         | tables::REMOVAL_NOTICES
+        | tables::REJOINS
         | tables::RENEWALS
         | tables::PLANS => return false,
         unknown => panic!("say here how a row of the copied table {unknown:?} is made"),

@@ -202,6 +202,9 @@ impl<'a> Fetch<'a> {
             self.join.update(|it| (it.status.missing, it.status.missing_keys) = found);
         }
         self.matrix.joins.stalls.note(self.join, advice, round.has_stalled);
+        if round.ends_client_s_join(self.saved.is_repeatable, &TIMERS) {
+            self.matrix.joins.stalls.note_overdue(self.room.room_id());
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, json};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
 use roomstate_node::join::{
@@ -18,8 +18,8 @@ use roomstate_node::join::{
 };
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
-use roomstate_protocol::join::MAX_RESIDENTS;
 use roomstate_protocol::join::plain::Clues;
+use roomstate_protocol::join::{AUTHORISER, MAX_RESIDENTS};
 
 use self::history::Fetch;
 use super::Matrix;
@@ -176,9 +176,15 @@ async fn join_through(
     let mut residents = Vec::from_iter([resident].into_iter().chain(others).cloned());
     residents.reverse();
     let mut saved = SavedJoin::unverified(&join, &create, resident, residents);
-    saved.holders = holders;
+    (saved.holders, saved.is_repeatable) = (holders, needs_no_invite(&join, &settings));
     saved.status.passed_over.extend(policy.map(|_| UNPROVEN.into()));
     Ok(saved)
+}
+
+fn needs_no_invite(join: &Pdu, settings: &[Pdu]) -> bool {
+    let mut rules = settings.iter().filter(|it| it.event_type() == "m.room.join_rules");
+    rules.any(|it| json::get(it.content(), "join_rule") == Some(r#""public""#))
+        || json::get(join.content(), AUTHORISER).is_some()
 }
 
 /// The room's create event, if it is among some events and its signature holds.

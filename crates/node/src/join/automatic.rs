@@ -133,7 +133,7 @@ async fn attempt(
     if let Some(status) = joins.get(&room_id).ok().and_then(|join| join.status()) {
         // A client's join is given up if it stalls, and this one has to be made then.
         if status.is_unverified() && status.user != format!("@roomstate:{}", joins.name()) {
-            return Err(Joins::still_fetching().into());
+            return Err(joins.still_fetching(&room_id).into());
         } else if status.withdrawn.is_none() {
             drop(joins.go_on(&room_id, Stage::Resident).await?);
         }

@@ -19,9 +19,14 @@ use crate::{JobError, LiveRoom, Priority};
 const MAX_UNVERIFIED: usize = 4;
 
 impl Joins {
-    /// The refusal of a request that needs such a join.
-    pub fn still_fetching() -> JobError {
-        JobError::unavailable("this server has joined that room, and is still fetching it")
+    /// The refusal of a request that needs such a join. It says what holds an unverified one up.
+    pub fn still_fetching(&self, room_id: &RoomId) -> JobError {
+        let status = self.unfinished(room_id).filter(|it| it.stage == Stage::Unverified);
+        let advice = status.and_then(|it| it.advice).map(|it| format!(". So far {it}"));
+        let advice = advice.unwrap_or_default();
+        JobError::unavailable(format!(
+            "this server has joined that room, and is still fetching it{advice}"
+        ))
     }
 
     /// Whether a user's join of a room is taken, and neither a membership nor the room has it.
@@ -94,7 +99,7 @@ impl Joins {
         let pending = self.pending(room_id, |it| it.stage > Stage::Unverified).await?;
         let Some(room) = pending.and(self.rooms.get(room_id)) else { return Ok(()) };
         let remaining = room.run(Priority::Live, remaining_without_us).await?;
-        remaining.is_empty().then_some(()).ok_or_else(Self::still_fetching)
+        remaining.is_empty().then_some(()).ok_or_else(|| self.still_fetching(room_id))
     }
 
     /// The servers through which a user leaves, if a join of its was signed and never verified. A resident may

@@ -43,6 +43,9 @@ pub struct SavedJoin {
     /// While it is unverified: all other servers that may have the room's history, the likeliest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub holders: Vec<ServerName>,
+    /// While it is unverified: whether its user could join again after a leave, by the contact's word on the join rule.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repeatable: bool,
     /// The contacts that our user has named.
     #[serde(default)]
     pub(super) contacts: Vec<ServerName>,
@@ -72,6 +75,7 @@ impl SavedJoin {
             seal: None,
             residents,
             holders: Vec::new(),
+            is_repeatable: false,
             contacts: Vec::new(),
             notary_appointments: None,
             contested: None,

@@ -23,8 +23,11 @@ timers! {
     plain_join_stall: Duration = secs(120),
     /// The same while its contact does not answer, or a source may yet take it across a gap.
     plain_join_outage: Duration = secs(600),
-    /// After a client's stalled join is given up, the next through the same contact is refused for this long.
-    stalled_join_memory: Duration = secs(300),
+    /// A client's stalled join that has used up an invite is given up only after this long, since a cure may yet come.
+    /// The next request for a room whose join was given up is told why for as long.
+    stalled_join_kept: Duration = secs(3600),
+    /// Once a request has been told that, the next join through the same contact is made after this long.
+    stalled_join_retry: Duration = secs(60),
     /// After this long even the furthest contact has had its two round trips, so the join is sent
     /// to other residents too.
     contact_overdue: Duration = millis(550),

@@ -119,6 +119,10 @@ impl roomstate_users::Host for UserHost {
         self.server().map_or_else(|_| watch::channel(()).1, |it| it.matrix.watch_invites())
     }
 
+    fn still_fetching(&self, room_id: &RoomId) -> JobError {
+        self.server().map_or_else(Into::into, |it| it.joins.still_fetching(room_id))
+    }
+
     fn is_joining(&self, room_id: &RoomId) -> bool {
         self.server()
             .is_ok_and(|it| it.joins.is_beginning(room_id) || it.joins.is_fetching(room_id))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roomstate_event::RoomId;
-use roomstate_node::join::{Joins, SavedJoin};
+use roomstate_node::join::SavedJoin;
 use roomstate_node::member::{Member, MemberError};
 use roomstate_node::rooms::membership_of;
 use roomstate_node::timeline::fingerprint;
@@ -45,7 +45,8 @@ impl Users {
             match doubt {
                 Doubt::Joining => {
                     rooms.retain(|it| it.room_id != room_id);
-                    rooms.push(UserRoom::unavailable(room_id, Joins::still_fetching()));
+                    let reason = self.host.still_fetching(&room_id);
+                    rooms.push(UserRoom::unavailable(room_id, reason));
                 }
                 Doubt::Behind { failure, .. } | Doubt::MayHaveLost(failure) => return Err(failure),
                 Doubt::Unproven => {}
@@ -108,7 +109,7 @@ impl Users {
             return Ok(room);
         }
         if is_joining || self.is_joining(user, room_id).await? {
-            return Err(Joins::still_fetching());
+            return Err(self.host.still_fetching(room_id));
         }
         match self.host.member(room_id) {
             Some(member) if member.has_join_of(user).await? => {
@@ -132,7 +133,7 @@ impl Users {
         if !known.as_ref().is_some_and(UserRoom::is_joined)
             && self.is_joining(user, room_id).await?
         {
-            return Err(Joins::still_fetching());
+            return Err(self.host.still_fetching(room_id));
         }
         let mut is_known = has_been(known);
         if let Some(member) = self.host.member(room_id).filter(|_| !is_known) {

@@ -39,6 +39,14 @@ pub struct Round {
     pub has_asked_all: bool,
     /// Whether the join has stalled: all have been asked, and nothing has come for too long.
     pub has_stalled: bool,
+    idle: Duration,
+}
+
+impl Round {
+    /// Whether a client's join is to be given up. Unless it `is_repeatable`, a leave costs its user the way back in.
+    pub fn ends_client_s_join(&self, is_repeatable: bool, timers: &Timers) -> bool {
+        self.has_stalled && (is_repeatable || self.idle >= timers.join.stalled_join_kept)
+    }
 }
 
 impl Search {
@@ -105,16 +113,17 @@ impl Search {
 
     /// Ends a round without progress. While the contact fails, the fault may well be ours, and pass.
     pub fn end_round(&mut self, is_contact_down: bool, now: Time, random: &mut Random) -> Round {
+        let idle = now.since(self.last_progress);
         let shortest = *self.timers.matrix.plain_join_rounds.start();
         if !self.holders.iter().all(|it| self.in_vain.contains(it)) {
-            return Round { pause: shortest, has_asked_all: false, has_stalled: false };
+            return Round { pause: shortest, has_asked_all: false, has_stalled: false, idle };
         }
         let outage = if is_contact_down { self.timers.join.plain_join_outage } else { shortest };
-        let left = self.patience.max(outage).saturating_sub(now.since(self.last_progress));
+        let left = self.patience.max(outage).saturating_sub(idle);
         let pause = self.pauses.fail(random);
         let has_stalled = left.is_zero() && self.pauses.failures() >= LEAST_VAIN_ROUNDS;
         let pause = if left.is_zero() { pause } else { pause.min(left.max(shortest)) };
-        Round { pause, has_asked_all: true, has_stalled }
+        Round { pause, has_asked_all: true, has_stalled, idle }
     }
 }
 
@@ -177,6 +186,21 @@ mod tests {
         assert_eq!(stall(&mut slow, 1000, 0), 1120);
         let (_, asked) = until_stalled(&mut search(3, None), 5000, |_| false);
         assert!(asked.values().all(|it| *it == LEAST_VAIN_ROUNDS as usize));
+    }
+
+    #[test]
+    fn a_stalled_join_that_has_used_up_an_invite_is_kept_for_an_hour() {
+        let mut search = search(0, None);
+        let mut random = Random::seed_from_u64(1);
+        until_stalled(&mut search, 0, |_| false);
+        for (second, ends) in [(120, [true, false]), (3599, [true, false]), (3600, [true, true])] {
+            let now = Time::ZERO + Duration::from_secs(second);
+            let round = search.end_round(false, now, &mut random);
+            assert_eq!(
+                [true, false].map(|it| round.ends_client_s_join(it, &Timers::DEFAULT)),
+                ends
+            );
+        }
     }
 
     #[test]

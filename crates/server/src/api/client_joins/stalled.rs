@@ -21,8 +21,8 @@ const LEAVE: &str =
 pub(super) async fn keep_giving_up(server: Arc<Server>) {
     let is_clients = |user: &str| server.client_api.get().is_some_and(|it| it.has_account(user));
     loop {
-        server.joins.stalls.until_next().await;
-        let statuses = server.joins.all().into_iter().filter_map(|it| it.status());
+        let rooms = server.joins.stalls.next_overdue().await;
+        let statuses = rooms.iter().filter_map(|it| server.joins.get(it).ok()?.status());
         let stalled =
             statuses.filter(|it| it.stalled && it.error.is_none() && is_clients(&it.user));
         join_all(Vec::from_iter(stalled.map(|it| give_up(&server, it)))).await;
@@ -52,7 +52,7 @@ pub(super) fn refuse_repetition(
     let status = server.joins.get(room_id).ok().and_then(|it| it.status());
     let stalled = status.filter(|it| it.stalled && via.contains(&it.sender));
     let advice = stalled.and_then(|it| it.advice);
-    match advice.or_else(|| server.joins.stalls.given_up(room_id, via)) {
+    match advice.or_else(|| server.joins.stalls.tell_given_up(room_id, via)) {
         Some(advice) => {
             let message = format!("this server has failed to join that room: {advice}");
             Err(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", message))
