@@ -91,11 +91,18 @@ cryptography, whose code is the same in each variant. The variants ran at the sa
 | The same, linked with `--icf=all` | 49.1 MB | not measured |
 | The second row with `matrix` and `node` | 45.6 MB | +2, +2, +15 and +18% |
 
-The last row also halves the time in which `node` is compiled, but it slows the joins, so `node` stays at level 3. So do `cli` and `offline`, which hold copies of the
-resolver's generic code: `roomstate resolve` took 3.3 to 3.6 s of processor time with them at `"s"`, and 2.9 to 3.6 s without. The ruma crates that read a join's request stay at level 3 as well.
-Folding identical code gains too little to depend on one linker. Packed relocations cost nothing at run time, but need glibc 2.36, so only the published program has them.
+The last row also halves the time in which `node` is compiled, but it slows the joins, so `node` stays at level 3. So do `offline`, and the ruma crates that read a join's request.
+By then the code had grown again:
 
-RESULT
+| `server`, `client`, `users`, `matrix` and cold crates at `"s"`, with packed relocations | Size | `roomstate resolve` on 18,900 users |
+|---|---|---|
+| Nothing more | 51.0 MB | 2.8 to 3.1 s |
+| … and identical functions folded | 50.1 MB | |
+| **… and `cli` at `"s"`** | 48.3 MB | 3.0 to 3.3 s |
+
+So the limit costs the offline command about 5%, since `cli` holds copies of the resolver's generic code. A join's cost was not measured in this last variant, which optimises more of its way than the third row above.
+Packed relocations need glibc 2.36 and folding needs LLD, so only the published program has them, and a plain `cargo build --release` gives about 3 MB more.
+Little room is left. The next thing to try is to box `node`'s large futures, since every crate that awaits one compiles it again.
 
 ## The wait after an edit
 
@@ -126,7 +133,7 @@ So the loop stays unoptimised, and that one test runs in the profile `optimised`
 
 `.ci/run` took 48 minutes, and its servers mostly waited.
 
-- **Only the build and the installation come before the tests.** The lints, the earlier versions, the optimised simulation, the release and the judge have no clock. They run under `SCHED_IDLE`, on the cores that the
+- **Only the build and the installation come before the tests.** The lints, the earlier versions, the optimised build, the release and the judge have no clock. They run under `SCHED_IDLE`, on the cores that the
   build's chain leaves free. `nice` would not do, since it outweighs the servers' own idle threads.
 - **The earlier versions** are built side by side, and only their core is optimised. All four take 2,800 s of processor time, and 32 scenarios of upgrades held with them.
 - **The tests and the scenarios run three at once for every two cores.** No lane with a clock runs beside the tests: see [tests on a slow machine](tests-on-a-slow-machine.md).
