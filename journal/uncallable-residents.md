@@ -21,4 +21,5 @@ after each comparison, at its own budget's expense, and only what it may read.
 **Test.** The scenarios in `tools/known-issues/uncallable_residents.py`.
 
 **What remains.** A backlog goes at 96 events for each comparison, which is 64 a second by calculation. Such a server cannot be a contact or a witness. A join through it fails, and its error names `/_roomstate`.
+Only a server that may read the whole room is pushed to. So in a room of two servers, the ban of the other's last user had not arrived after 45 seconds, and that user's message still got 200.
 A resident that waits for it after a lost disk goes on waiting, until its operator accepts the loss.
