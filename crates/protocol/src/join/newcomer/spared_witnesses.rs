@@ -22,7 +22,9 @@ impl Newcomer {
         let Some(quorum) = quorum.filter(|it| may_spare && it.is_possible_without("")) else {
             return Vec::new();
         };
-        let is_needed = |name: &ServerName| !quorum.is_possible_without(name);
+        // Any other witness may be down, until it has signed.
+        let is_needed =
+            |name: &ServerName| quorum.questions.contains_key(name) && !quorum.is_met_without(name);
         let needed = self.contacts().map(|(name, _)| name).filter(|it| is_needed(it));
         let needed = Vec::from_iter(needed.cloned());
         let has_other_sender = || {

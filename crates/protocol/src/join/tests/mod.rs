@@ -693,6 +693,16 @@ fn a_needed_witness_is_sent_the_join_only_if_no_matrix_server_is_the_first_choic
 }
 
 #[test]
+fn a_witness_is_needed_while_another_is_down() {
+    for failure in [Failure::Unreachable("refused".into()), Failure::TimedOut] {
+        let world = World { spares_witnesses: true, ..World::with_witnesses() };
+        let world = world.contact("first", failing(Failure::OnlyMatrix, honest(10)));
+        let run = world.server("w3", failing(failure, honest(10))).contact("w1", honest(10)).run();
+        assert!(run.ms < 200 && run.outcome.is_err_and(|it| it.has_spared_witnesses), "{}", run.ms);
+    }
+}
+
+#[test]
 fn witnesses_beyond_a_gap_are_not_waited_for_in_a_room_of_any_size() {
     let attesting = failing(Failure::BeyondGap, honest(20));
     let world = World { threshold: 1, ..World::default() }.witness("w", attesting);
