@@ -7,7 +7,16 @@ from lib.clients import MEMBER, homeserver
 from lib.federation import BUSY, HONEST, escape, patiently
 from lib.members import Links
 from lib.outside import ACL, person, restricted_to, synapse
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, stated_limit, within
+from lib.scenarios import (
+    CONTROL,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    stated_limit,
+    within,
+)
 
 LAZY = {"room": {"state": {"lazy_load_members": True}}}
 REFUSED = (400, 403)

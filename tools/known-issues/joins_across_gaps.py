@@ -2,9 +2,27 @@
 import time
 
 from lib.federation import in_room
-from lib.gaps import Home, await_event, await_state, entries, following, make_gap, start_together
+from lib.gaps import (
+    Home,
+    await_event,
+    await_state,
+    entries,
+    following,
+    make_gap,
+    start_together,
+)
 from lib.hostile import event_id
-from lib.scenarios import CONTROL, FOLDER, execute, must_hold, program, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    FOLDER,
+    execute,
+    must_hold,
+    program,
+    require,
+    run,
+    set_up,
+    within,
+)
 from lib.tellers import Teller
 
 

@@ -3,9 +3,30 @@ import time
 from urllib.parse import unquote
 
 from lib.federation import in_room
-from lib.gaps import Home, assumptions, await_event, await_state, entries, following, has_state, make_gap, start_together
+from lib.gaps import (
+    Home,
+    assumptions,
+    await_event,
+    await_state,
+    entries,
+    following,
+    has_state,
+    make_gap,
+    start_together,
+)
 from lib.hostile import Hostile, event_id, new_key
-from lib.scenarios import CONTROL, Background, eventually, must_hold, require, run, set_up, stated_limit, throughout, within
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    eventually,
+    must_hold,
+    require,
+    run,
+    set_up,
+    stated_limit,
+    throughout,
+    within,
+)
 from lib.tellers import Teller
 
 MEMBER, LEVELS, TROLL = "m.room.member", "m.room.power_levels", "@troll:example.org"
