@@ -15,6 +15,7 @@ pub mod history;
 mod index;
 mod invalid;
 mod join_proof;
+pub mod marks;
 mod note;
 mod seals;
 mod statement;

@@ -97,6 +97,7 @@ pub(crate) enum Purpose {
     OriginNote,
     Seals,
     Attestation,
+    Marks,
 }
 
 impl Statement {

@@ -51,13 +51,17 @@ pub enum Kind {
     Frame,
     /// A signed state that rests on other servers' word.
     Attestation,
+    /// A proposed move of a member's heads.
+    MarksQuestion,
+    /// A witness's signed answer to that.
+    Marks,
 }
 
 impl Kind {
     /// How many bytes tell the kind.
     pub const PREFIX: usize = 6;
 
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 12] = [
         Self::History,
         Self::Checkpoint,
         Self::Witnesses,
@@ -68,6 +72,8 @@ impl Kind {
         Self::WrongRoom,
         Self::Frame,
         Self::Attestation,
+        Self::MarksQuestion,
+        Self::Marks,
     ];
 
     /// The kind of what starts with `bytes`.

@@ -104,6 +104,7 @@ impl Target {
             Kind::Statement => self.check_signed(&Signed::from_bytes(bytes)?)?,
             Kind::Frame => self.check_frame(bytes)?,
             Kind::Attestation => return Err(Invalid::NoSuchTrust("assumed")),
+            Kind::MarksQuestion | Kind::Marks => return Err(Invalid::NoSuchTrust("marks")),
             Kind::Testimony => self.check_signed(&Testimony::from_bytes(bytes)?.signed())?,
         }
         Ok(())
