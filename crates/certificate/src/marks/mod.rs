@@ -102,6 +102,9 @@ pub struct BaseLevel {
     pub level: Level,
     /// More events lie between than the witness has searched.
     pub is_far: bool,
+    /// The witness cannot tell what is new: it has crossed a gap in between, or the heads cite an event to which the
+    /// base leads only across one. Its level holds only for the events that it has, and takes for new.
+    pub is_crossed: bool,
 }
 
 /// How complete a list is for one base. Each level includes those before it.
@@ -111,12 +114,12 @@ pub struct BaseLevel {
 /// have in force, and *freed* if what hid it has lost a resolution.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
-    /// The witness vouches for nothing.
+    /// The witness lacks the base, or has no time for it. Its marks do not say what is new for that base.
+    Unknown,
+    /// It does not vouch for the list.
     None,
     /// The heads lead to every restriction that the base leads to. The list has the newest dropped and overtaken events.
     Safe,
-    /// It is whole as far as the witness holds events, but the witness has crossed a gap in between.
-    Limited,
     /// Within the span, the list has every event that is added, dropped, overtaken or freed.
     Whole,
 }

@@ -45,8 +45,11 @@ fn words(question: &Question, signer: &str) -> [Word; 2] {
 }
 
 fn answer(word: Word) -> Answer {
-    let levels = [(Level::Safe, true), (Level::Whole, false)]
-        .map(|(level, is_far)| BaseLevel { level, is_far });
+    let levels = [(Level::Safe, true), (Level::Whole, false)].map(|(level, is_far)| BaseLevel {
+        level,
+        is_far,
+        is_crossed: !is_far,
+    });
     let mark = |judgement, is_in, new_for| Some(Mark { judgement, is_in, new_for });
     let marks = vec![
         mark(Judgement::Rejected, true, 3),

@@ -4,7 +4,7 @@
 //! question = prefix  create  list(head)  list(list(head))  bound  bound  list(event_id  state_hash)
 //! bound    = 0 | 1  timestamp[8]  event_id
 //! answer   = prefix  bytes(word)  list(level)  list(mark)  list(missing_id)  signature
-//! level    = one byte: the level, plus 4 if it is far
+//! level    = one byte: the level, plus 4 if it is far, plus 8 if it is crossed
 //! mark     = 0 | one byte: 1 + the judgement, plus 8 if it is in; varint(new_for)
 //! ```
 
@@ -21,7 +21,7 @@ use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
 use crate::{Invalid, Kind, MAX_HEADS, Signature, Signed, SignedAttestation};
 
-const LEVELS: [Level; 4] = [Level::None, Level::Safe, Level::Limited, Level::Whole];
+const LEVELS: [Level; 4] = [Level::Unknown, Level::None, Level::Safe, Level::Whole];
 const JUDGEMENTS: [Judgement; 6] = [
     Judgement::Rejected,
     Judgement::Hidden,
@@ -31,6 +31,7 @@ const JUDGEMENTS: [Judgement; 6] = [
     Judgement::RedactsAny,
 ];
 const FAR: u8 = 4;
+const CROSSED: u8 = 8;
 const IN: u8 = 8;
 
 impl Question {
@@ -76,7 +77,11 @@ impl Answer {
             Word::Statement(signed) => signed.to_bytes(),
             Word::Attestation(signed) => signed.to_bytes(),
         });
-        out.list(&self.levels, |out, it| out.out.push(it.level as u8 + FAR * u8::from(it.is_far)));
+        out.list(&self.levels, |out, it| {
+            out.out.push(
+                it.level as u8 + FAR * u8::from(it.is_far) + CROSSED * u8::from(it.is_crossed),
+            )
+        });
         out.list(&self.marks, |out, mark| match mark {
             None => out.out.push(0),
             Some(mark) => {
@@ -128,8 +133,9 @@ fn read_bound(input: &mut Decoder) -> Result<Option<PageKey>, DecodeError> {
 
 fn read_level(input: &mut Decoder) -> Result<BaseLevel, DecodeError> {
     let byte = input.input.byte()?;
-    let level = LEVELS.get(usize::from(byte & !FAR)).ok_or(DecodeError("unknown level"))?;
-    Ok(BaseLevel { level: *level, is_far: byte & FAR != 0 })
+    let level =
+        LEVELS.get(usize::from(byte & !(FAR | CROSSED))).ok_or(DecodeError("unknown level"))?;
+    Ok(BaseLevel { level: *level, is_far: byte & FAR != 0, is_crossed: byte & CROSSED != 0 })
 }
 
 fn read_mark(input: &mut Decoder) -> Result<Option<Mark>, DecodeError> {
