@@ -6,8 +6,8 @@ from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, 
 
 @must_hold
 def member_gives_the_state_at_its_own_join_that_has_lost():
-    """A member verifies its join while the room is closed beyond a cut, and no feed brings it that join. After the heal it is
-    out of the room. It must still give the state that it has certified. In the control the room stays public."""
+    """A member verifies its join while its user is banned beyond a cut, and no feed brings it that join. After the heal it is
+    out of the room. It must still give the state that it has certified. In the control somebody else is banned."""
     room = Room("F")
     with set_up():
         member = room.newcomer()
@@ -15,12 +15,12 @@ def member_gives_the_state_at_its_own_join_that_has_lost():
             Front(room.links, member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint == "feed" else None
         member.start()
         room.links.separate([room.admin], room.residents[1:])
-        rule = room.admin.send(room.id, "m.room.join_rules", {"join_rule": "public" if CONTROL else "invite"}, state_key="")
+        ban = room.admin.set_membership(room.id, "@other:elsewhere.example" if CONTROL else member.user, "ban")
         require(member.join(room.id, room.others).reached("verified"), "the join is not verified")
         status = lambda: member.ok("the join", in_room(room.id, "join")).json
         join = status()["event_id"]
         room.links.heal()
-        for event in rule, join:
+        for event in ban, join:
             require_alike(room.residents, room.id, event, 60)
         room.settle()
         require(CONTROL or within(60, lambda: status().get("withdrawn") and room.standing(member).get("removed")), f"the join stands: {status()}")
