@@ -23,4 +23,4 @@ A signed time more than 250 ms in the future makes all of that witness's ages un
 
 **Cost.** A witness that has started with a wrong clock signs wrong times until its next restart. Members and feeders do not mind, but a newcomer reads kept statements by its own clock, and may find them expired. The systemd unit now starts after `time-sync.target`.
 
-**What remains.** Witnesses that restart with the same jump can make old heads look fresh for five seconds, exactly that jump later. `SECURITY.md` states the conditions.
+**What remains.** After witnesses restart with an earlier time, a member says `stale` until it has asked them again, which took 85 seconds in one run. Witnesses that restart with the same jump can make old heads look fresh for five seconds, exactly that jump later. `SECURITY.md` states the conditions.

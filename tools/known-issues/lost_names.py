@@ -38,6 +38,19 @@ def refused_join_of_a_locked_account_is_not_made():
     require(all(it.status == (200 if CONTROL else 403) for it in replies), f"a page, a sync and a send get {', '.join(map(str, replies))}")
 
 
+@must_hold
+def room_with_an_older_power_is_in_sync():
+    """Ada's name has had power in Bob's public room since before her account. That keeps her from writing there, and not from
+    reading. In the control the operator gives her name back."""
+    with set_up():
+        start_all([a := homeserver("A"), b := homeserver("B")])
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        bob.set_level(room := bob.create(), ada, 50)
+        (ada := register_after_a_loss(a, CONTROL)).join(room, b)
+        ada.await_event(room, bob.say(room, "hello there"))
+    require(within(10, lambda: (ada.sync(), "hello there" in clients.bodies(ada.timelines.get(room, [])))[1]), "no sync has the message")
+
+
 def require_no_older_power(is_member):
     with set_up():
         b, witness = homeserver("B"), homeserver("W")
@@ -76,6 +89,7 @@ def member_gives_no_stranger_the_power_of_a_lost_name():
 
 run([
     refused_join_of_a_locked_account_is_not_made,
+    room_with_an_older_power_is_in_sync,
     resident_gives_no_stranger_the_power_of_a_lost_name,
     member_gives_no_stranger_the_power_of_a_lost_name,
 ], seconds=200)

@@ -69,6 +69,7 @@ pub(crate) async fn undecided_among(
     let withheld = withheld_from(api, user);
     let doubts =
         doubts_unless_silent(api, user, rooms, |it| withheld.contains(it)).await?.into_iter();
+    let doubts = doubts.filter(|it| matches!(it.1, Doubt::Unanswered | Doubt::Stay));
     let rooms = Vec::from_iter(doubts.map(|it| it.0));
     let new = rooms.clone();
     if rooms.iter().any(|it| !withheld.contains(it)) {
