@@ -106,3 +106,21 @@ fn members_talk_in_a_storm_and_its_report_notices_each_broken_promise() {
     let stale = |it: &mut Value| set(it, "/ending/state/member/stale", json!(true));
     assert_eq!(report_spoilt(folder, stale)["disagreeing"], 1);
 }
+
+#[test]
+fn newcomers_with_one_short_list_wait_for_its_quorum_and_count_in_the_headline() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let lists = "--lists shared --quorum 2-of-3 --limit-ms 999000";
+    let (code, summary) = storm(&format!("{SMALL} {lists} --patience 240 --out out"), folder);
+    assert_eq!(code, Some(0), "{summary}");
+    let (headline, by_quorum) = (&summary["headline"], &summary["by_quorum"]["verified"]);
+    assert_eq!([&headline["share"], &headline["limit_ms"]], [&json!(1.0), &json!(999_000)]);
+    assert!(by_quorum["share_without"].as_f64() > Some(0.0), "{summary}");
+    assert!(by_quorum["after_return_worst_ms"].is_number(), "{summary}");
+    assert_ne!(summary["file_systems"][0].as_str().unwrap(), "unknown");
+
+    let (code, strict) = storm("--report out --limit-ms 0", folder);
+    assert_eq!((code, &strict["headline"]["share"]), (Some(0), &json!(0.0)));
+    assert_eq!(strict["headline"]["newcomers"], headline["newcomers"]);
+}

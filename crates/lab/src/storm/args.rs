@@ -12,6 +12,7 @@ use roomstate_testkit::generate::parse_scale;
 
 use super::defaults::{LoneNotary, unconfigure};
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
+use super::lists::{Lists, Quorum};
 use super::records::{Goals, Script, place_of};
 use crate::loopback::roomstate_binary;
 
@@ -35,7 +36,7 @@ pub struct Args {
     /// Replay this schedule instead of drawing one.
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "residents", "newcomers", "duration", "users_per_hour", "without", "calm",
-        "one_default_in", "lone_notary"
+        "one_default_in", "lone_notary", "lists"
     ])]
     schedule: Option<PathBuf>,
     /// The build of the server to measure [default: the one beside this program].
@@ -61,13 +62,23 @@ pub struct Args {
     /// The room has only one notary.
     #[arg(long, value_name = "FATE", conflicts_with = "no_room_notaries")]
     lone_notary: Option<LoneNotary>,
+    /// How newcomers choose witnesses [default: three of nine, with a quorum on each side].
+    #[arg(long, value_name = "KIND")]
+    lists: Option<Lists>,
+    /// The threshold and length of those lists [default: 3-of-9 if blind, 3-of-5 if shared].
+    #[arg(long, value_name = "K-of-N", requires = "lists")]
+    quorum: Option<Quorum>,
+    /// The headline is the share of newcomers whose join is verified within this time.
+    #[arg(long, default_value_t = 1000, value_name = "MS")]
+    pub(super) limit_ms: u32,
     /// Where to leave the records, and a line for each join.
     #[arg(long, value_name = "DIR")]
     pub(super) out: Option<PathBuf>,
     /// Leave the servers' logs there too.
     #[arg(long, requires = "out")]
     pub(super) logs: bool,
-    /// Where the servers' folders are made, and removed again [default: the temporary folder].
+    /// Where the servers' folders are made, and removed again. To measure, name a folder on a disk
+    /// [default: the temporary folder].
     #[arg(long, value_name = "DIR")]
     pub(super) data: Option<PathBuf>,
     /// One JSON object a line.
@@ -181,10 +192,13 @@ impl Args {
             users_per_hour: self.users_per_hour.into(),
             without,
         };
-        if self.one_default_in.is_none() && self.lone_notary.is_none() {
+        if self.one_default_in.is_none() && self.lone_notary.is_none() && self.lists.is_none() {
             return Ok(Script::Drawn(weather));
         }
         let mut schedule = weather.schedule();
+        if let Some(lists) = self.lists {
+            lists.apply(self.quorum, &weather, &mut schedule)?;
+        }
         if let Some(one_in) = self.one_default_in {
             unconfigure(&mut schedule, one_in);
         }

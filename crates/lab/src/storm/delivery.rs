@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use super::figure::{Figure, Target, percentile, sorted};
+use super::headline::{ByQuorum, wait};
 use super::outcome::{JoinRow, Outcome};
 
-const TARGET_MS: f64 = 2_000.0;
+pub const TARGET_MS: f64 = 2_000.0;
 /// How many of the slowest messages are listed, for the heal and for the rest of the storm.
 const SLOWEST: usize = 5;
 const NEVER: Range<f64> = 0.0..0.0;
@@ -14,7 +15,8 @@ const NEVER: Range<f64> = 0.0..0.0;
 struct Receipt {
     server: usize,
     seen_ms: Option<f64>,
-    is_short_of_witnesses: bool,
+    /// If it is a member that was short of witnesses, when enough were back.
+    quorum_ms: Option<f64>,
 }
 
 /// Where one message spent its time.
@@ -130,6 +132,33 @@ impl Outcome {
             .collect()
     }
 
+    /// For each message that is timed, how long 99% of its receivers waited: those for which both
+    /// ends had a quorum, and the others. The share counts pairs of a message and a receiver.
+    pub(super) fn delivery_by_quorum(&self) -> ByQuorum {
+        let (stride, merged_ms) = (self.schedule.message_stride(), self.all_merged_ms());
+        let (mut all, mut pairs, mut pairs_without) = (ByQuorum::default(), 0, 0);
+        for join in self.joins.iter().filter(|join| join.arrival.is_multiple_of(stride)) {
+            let Some(sent_ms) = sent_ms(join) else { continue };
+            let sender_ms = join.message_quorum_ms.map(|ms| join.at_ms as f64 + ms);
+            let (mut with, mut without) = (Vec::new(), Vec::new());
+            for to in self.receipts(join.arrival / stride, sent_ms) {
+                let route = self.route(join, &to, sent_ms, merged_ms);
+                if matches!(route, None | Some(Route::AcrossTheHeal)) {
+                    continue;
+                }
+                match sender_ms.into_iter().chain(to.quorum_ms).reduce(f64::max) {
+                    None => with.push(wait(sent_ms, to.seen_ms)),
+                    Some(return_ms) => without.push(wait(return_ms, to.seen_ms)),
+                }
+            }
+            pairs += with.len() + without.len();
+            pairs_without += without.len();
+            all.with.extend(nearly_all(with));
+            all.after_return.extend(nearly_all(without));
+        }
+        ByQuorum { share_without: pairs_without as f64 / pairs as f64, ..all }
+    }
+
     pub(super) fn delivery_ms(&self, percent: usize) -> f64 {
         percentile(&sorted(self.each_message(Route::InReach, usize::MAX, NEVER)), percent)
     }
@@ -161,8 +190,7 @@ impl Outcome {
             let receipts = self.receipts(join.arrival / stride, sent_ms).filter(|it| {
                 it.server < below && self.route(join, it, sent_ms, merged_ms) == Some(route)
             });
-            let waits = sorted(receipts.map(|it| Some((it.seen_ms? - from_ms).max(0.0))));
-            (!waits.is_empty()).then(|| Some(percentile(&waits, 99)))
+            nearly_all(receipts.map(|it| wait(from_ms, it.seen_ms)))
         };
         probes.filter_map(time).collect()
     }
@@ -172,18 +200,16 @@ impl Outcome {
         let residents = self.timelines.values().map(move |it| Receipt {
             server: it.server,
             seen_ms: seen(&it.messages_ms),
-            is_short_of_witnesses: false,
+            quorum_ms: None,
         });
         let members = self.joins.iter().filter_map(move |join| {
             let inbox = self.inboxes.get(&join.server)?;
             inbox.since_ms.filter(|since_ms| *since_ms < sent_ms)?;
             let arrival = &self.schedule.arrivals[join.arrival];
-            let witnesses = self.reach().throughout(arrival.server, sent_ms, sent_ms + TARGET_MS);
             Some(Receipt {
                 server: join.server,
                 seen_ms: seen(&inbox.probes_ms),
-                is_short_of_witnesses: arrival.witnesses.iter().filter(witnesses).count()
-                    < arrival.threshold,
+                quorum_ms: self.reach().lasting_quorum(arrival, sent_ms, TARGET_MS),
             })
         });
         residents.chain(members)
@@ -195,7 +221,7 @@ impl Outcome {
         let is_across = is_far && sent_ms < merged_ms;
         let from_ms = if is_across { merged_ms } else { sent_ms };
         self.reach().throughout(join.server, from_ms, from_ms + TARGET_MS)(&&to.server).then_some(
-            match (to.is_short_of_witnesses, is_across) {
+            match (to.quorum_ms.is_some(), is_across) {
                 (_, false) if self.schedule.servers[to.server].default_settings => {
                     Route::OnDefaults
                 }
@@ -211,6 +237,12 @@ impl Outcome {
         let heal_ms = self.schedule.heal_ms.unwrap_or(0) as f64;
         heal_ms + self.merge_times(false).flatten().fold(0.0, f64::max)
     }
+}
+
+/// How long 99% of a message's receivers waited, if it has any.
+fn nearly_all(waits: impl IntoIterator<Item = Option<f64>>) -> Option<Option<f64>> {
+    let waits = sorted(waits);
+    (!waits.is_empty()).then(|| Some(percentile(&waits, 99)))
 }
 
 /// When a newcomer asked for its first message to be sent, if that was ever acknowledged.

@@ -115,6 +115,14 @@ impl Weather {
         draw.schedule
     }
 
+    /// The residents, most popular first, and an endless draw of them by popularity.
+    pub(super) fn popularity(&self) -> (Vec<usize>, impl Iterator<Item = usize>) {
+        let Draw { mut random, ranking, popularity, .. } = Draw::new(self);
+        // The schedule's own draws have used the first stream.
+        random.set_stream(1);
+        (ranking.clone(), popularity.sample_iter(random).map(move |rank| ranking[rank]))
+    }
+
     pub fn has(&self, hardship: Hardship) -> bool {
         !self.without.contains(&hardship)
     }

@@ -1,11 +1,11 @@
 //! `roomstate-lab storm`: real servers under a storm of joins. `docs/contributors/storm.md` is the manual.
 //!
-//! 1. `harborline` draws a `schedule`, `defaults` may change it, and `cast` gives its servers
-//!    names. `stock` is the room.
+//! 1. `harborline` draws a `schedule`, `lists` and `defaults` may change it, and `cast` gives its
+//!    servers names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
 //!    newcomer's user keeps an `inbox`. On one machine, a `network` of `proxies` stands in for the distances and the partition.
-//! 3. `outcome` checks all records against the `oracle`, and `report` and `delivery` set them
-//!    against the targets. `reach` says which servers could have answered, and `split` which
+//! 3. `outcome` checks all records against the `oracle`, and `report`, `headline` and `delivery`
+//!    set them against the targets. `reach` says which servers could have answered, and `split` which
 //!    residents have ended apart.
 
 mod api;
@@ -18,8 +18,10 @@ mod drive;
 mod figure;
 mod fleet;
 pub(crate) mod harborline;
+mod headline;
 mod host;
 mod inbox;
+mod lists;
 mod network;
 mod observe;
 mod oracle;
@@ -143,6 +145,7 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         let (first_port, goals, stock) = (args.first_port, args.goals(), stock.clone());
         recorder.write(&Record::Setup(Setup { script, hosts, first_port, goals, stock }.into()));
     }
+    recorder.write(&Record::FileSystem(process::file_system_of(folder)));
     let yard = Yard {
         cast: &cast,
         stock: &stock,
@@ -183,7 +186,7 @@ fn report(args: &Args, records: &[PathBuf]) -> Result<ExitCode> {
     if let Some(folder) = &args.out {
         outcome.write_rows(folder)?;
     }
-    outcome.print(args.json);
+    outcome.print(args.json, args.limit_ms);
     Ok(if outcome.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -40,6 +40,8 @@ pub struct Outcome {
     /// Empty unless the residents disagree with each other.
     pub split: Vec<Camp>,
     pub troubles: Vec<String>,
+    /// Those that the data folders were on.
+    pub file_systems: BTreeSet<String>,
 }
 
 /// A line of `joins.jsonl`. Its times run from the scheduled arrival.
@@ -56,6 +58,8 @@ pub struct JoinRow {
     pub whole_state_ms: Option<f64>,
     pub resident_ms: Option<f64>,
     pub floor_ms: Option<u64>,
+    /// Whether, when it arrived, an honest contact was running, in the room and not cut off from it.
+    pub living_contact: bool,
     /// Whether, when it arrived, an honest contact and one of the room's notaries were running and
     /// not cut off from it.
     pub in_reach: bool,
@@ -83,6 +87,47 @@ pub struct JoinRow {
     pub error: Option<String>,
 }
 
+impl JoinRow {
+    /// When the join was verified, unless its answer was wrong.
+    pub fn right_ms(&self) -> Option<f64> {
+        self.verified_ms.filter(|_| self.wrong.is_none())
+    }
+
+    /// A member that had everybody in reach.
+    #[cfg(test)]
+    pub fn verified_after(verified_ms: Option<f64>) -> Self {
+        Self {
+            arrival: 0,
+            server: 0,
+            at_ms: 0,
+            until: Stage::Verified,
+            verified_ms,
+            first_message_ms: None,
+            whole_state_ms: None,
+            resident_ms: None,
+            floor_ms: None,
+            living_contact: true,
+            in_reach: true,
+            first_contact_in_reach: true,
+            short_of_witnesses: false,
+            join_quorum_ms: None,
+            message_quorum_ms: None,
+            undelivered: 0,
+            downloaded_bytes: None,
+            from_both_sides: false,
+            is_the_merge: false,
+            requests: 1,
+            basis: None,
+            certificate_bytes: None,
+            default_settings: false,
+            misled: None,
+            without_notary: None,
+            wrong: None,
+            error: None,
+        }
+    }
+}
+
 /// A line of `users.jsonl`.
 #[derive(Debug, Serialize)]
 pub struct UserRow {
@@ -107,6 +152,7 @@ struct Sorted {
     first_packets_ms: Vec<f64>,
     healed_ms: Vec<Option<f64>>,
     troubles: Vec<String>,
+    file_systems: BTreeSet<String>,
     done: BTreeMap<usize, Option<f64>>,
 }
 
@@ -157,6 +203,7 @@ impl Outcome {
             disagreeing,
             split,
             troubles: sorted.troubles,
+            file_systems: sorted.file_systems,
             schedule: cast.schedule,
         })
     }
@@ -182,6 +229,7 @@ impl Sorted {
                 Record::Usage(usage) => all.usage.push(usage),
                 Record::FirstPacket(ms) => all.first_packets_ms.push(ms),
                 Record::Healed(ms) => all.healed_ms.push(ms),
+                Record::FileSystem(name) => drop(all.file_systems.insert(name)),
                 Record::Trouble(text) => all.troubles.push(text),
                 Record::Done { host, sent_mib } => drop(all.done.insert(host, sent_mib)),
             }
@@ -269,6 +317,7 @@ impl Sorted {
         let mut in_reach =
             Vec::from_iter(arrival.contacts.iter().filter(reach.on_arrival(arrival)));
         in_reach.retain(|&&contact| self.is_in_room(schedule, contact, at_ms));
+        let living_contact = !in_reach.is_empty();
         if !setup.stock.notaries().is_empty() && !reach.has_notary(arrival) {
             in_reach.clear();
         }
@@ -285,6 +334,7 @@ impl Sorted {
             whole_state_ms,
             resident_ms,
             floor_ms: schedule.floor_ms(arrival),
+            living_contact,
             in_reach: !in_reach.is_empty(),
             first_contact_in_reach: arrival
                 .contacts

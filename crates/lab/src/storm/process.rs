@@ -119,6 +119,23 @@ pub fn sent_by_machine_mib() -> Option<f64> {
     sent.max().map(|bytes| bytes as f64 / MIB)
 }
 
+/// The type of the file system that has this folder, such as `ext4` or `tmpfs`.
+pub fn file_system_of(folder: &Path) -> String {
+    let mounts = read(Path::new("/proc/self/mounts")).unwrap_or_default();
+    let folder = folder.canonicalize().unwrap_or_default();
+    mounted_at(&mounts, &folder).unwrap_or("unknown").into()
+}
+
+/// A later mount hides an earlier one at the same place.
+fn mounted_at<'a>(mounts: &'a str, folder: &Path) -> Option<&'a str> {
+    let mounts = mounts.lines().filter_map(|line| {
+        let mut fields = line.split(' ').skip(1);
+        Some((fields.next()?.replace("\\040", " "), fields.next()?))
+    });
+    let above = mounts.filter(|(place, _)| folder.starts_with(place));
+    above.max_by_key(|(place, _)| place.len()).map(|(_, file_system)| file_system)
+}
+
 fn read(path: &Path) -> Option<String> {
     fs::read_to_string(path).ok()
 }
@@ -129,4 +146,17 @@ fn bytes_in(folder: &Path) -> u64 {
         metadata => metadata.map_or(0, |it| it.len()),
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_on_the_nearest_and_latest_mount() {
+        let mounts =
+            "a / ext4 rw 0 0\nb /tmp xfs rw 0 0\nc /tmp tmpfs rw 0 0\nd /a\\040b zfs rw 0 0";
+        let found = ["/tmp/x", "/tmp2", "/a b/c"].map(|it| mounted_at(mounts, Path::new(it)));
+        assert_eq!(found, ["tmpfs", "ext4", "zfs"].map(Some));
+    }
 }

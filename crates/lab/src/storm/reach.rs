@@ -79,6 +79,15 @@ impl<'a> Reach<'a> {
         })
     }
 
+    /// If a member lacked a quorum at some time in the `span_ms` after `from_ms`, when one was
+    /// first back for that long.
+    pub fn lasting_quorum(self, arrival: &Arrival, from_ms: f64, span_ms: f64) -> Option<f64> {
+        self.return_after(from_ms, |ms| {
+            let in_reach = self.throughout(arrival.server, ms, ms + span_ms);
+            arrival.witnesses.iter().filter(in_reach).count() >= arrival.threshold
+        })
+    }
+
     /// Unless `holds` at `from_ms`, the first end of a fault at which it does, or else infinity.
     fn return_after(self, from_ms: f64, holds: impl Fn(f64) -> bool) -> Option<f64> {
         let cuts = self.schedule.cuts.iter().map(|cut| cut.span_ms().end);
@@ -121,5 +130,7 @@ mod tests {
             [60.0, 200.0, 1100.0, 1300.0].map(|ms| reach.quorum_for_message(arrival, ms)),
             [None, Some(400.0), None, Some(f64::INFINITY)]
         );
+        let lasting = [10.0, 50.0].map(|span_ms| reach.lasting_quorum(arrival, 60.0, span_ms));
+        assert_eq!(lasting, [None, Some(400.0)]);
     }
 }

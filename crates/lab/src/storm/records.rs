@@ -35,6 +35,8 @@ pub enum Record {
     FirstPacket(f64),
     /// How long after the planned heal this host first got through to the other side.
     Healed(Option<f64>),
+    /// The type of the file system that has this host's data folders.
+    FileSystem(String),
     /// Something that spoils the run, such as a server that has crashed.
     Trouble(String),
     /// A host's last record.

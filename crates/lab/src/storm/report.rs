@@ -9,7 +9,9 @@ use roomstate_node::join::Stage;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::delivery;
 use super::figure::{Figure, Target, percentile, sorted};
+use super::headline::{AFTER_QUORUM_TARGET_MS, ByQuorum, Headline, wait};
 use super::outcome::{JoinRow, Outcome};
 use super::records::{Usage, Wait, place_of};
 use super::schedule::Blow;
@@ -18,8 +20,6 @@ use super::split::Camp;
 /// The time after the heal that is reported apart.
 const AFTERMATH_MS: u64 = 30_000;
 const SPREAD_TARGET_MS: u64 = 2_000;
-/// What has waited for a quorum should finish this soon after its return.
-const AFTER_QUORUM_TARGET_MS: f64 = 3_000.0;
 const MERGE_TARGET_MS: f64 = 10_000.0;
 /// The promise also allows for recomputing the state, which this does not.
 const REFUTATION_TARGET_MS: f64 = 300_000.0;
@@ -32,11 +32,17 @@ impl Outcome {
         counts == [0; 5] && self.disagreeing.is_empty() && self.troubles.is_empty()
     }
 
-    pub fn print(&self, as_json: bool) {
-        let mut figures = [self.join_figures(), self.delivery_figures(), self.event_figures()]
-            .into_iter()
-            .flatten()
-            .collect::<Vec<_>>();
+    pub fn print(&self, as_json: bool, limit_ms: u32) {
+        let headline = Headline::of(&self.joins, limit_ms);
+        let mut figures = [
+            self.quorum_figures(limit_ms),
+            self.join_figures(),
+            self.delivery_figures(),
+            self.event_figures(),
+        ]
+        .into_iter()
+        .flatten()
+        .collect::<Vec<_>>();
         figures.extend(self.default_figures());
         figures.extend(self.usage_figures());
         figures.retain(|figure| figure.count > 0);
@@ -54,8 +60,10 @@ impl Outcome {
                     100.0 * share
                 );
             }
+            self.print_file_systems();
+            headline.print();
         }
-        println!("{}", self.summary());
+        println!("{}", self.summary(&headline));
     }
 
     /// One line for each join and for each user, for plots.
@@ -68,7 +76,17 @@ impl Outcome {
         Ok(fs::write(folder.join("users.jsonl"), lines(&self.users))?)
     }
 
-    fn summary(&self) -> Value {
+    fn print_file_systems(&self) {
+        for name in &self.file_systems {
+            let remark = match name.as_str() {
+                "tmpfs" | "ramfs" => ", where an fsync is free. Give --data a folder on a disk",
+                _ => "",
+            };
+            println!("The data folders were on {name}{remark}.");
+        }
+    }
+
+    fn summary(&self, headline: &Headline) -> Value {
         let at = |stage, percent| {
             percentile(&sorted(self.bound_for(stage).map(|join| time_to(stage, join))), percent)
         };
@@ -80,6 +98,13 @@ impl Outcome {
         let apart = || self.joins.iter().filter(|join| !join.in_reach);
         let after_quorum = self.joins_after_quorum().chain(self.messages_after_quorum());
         json!({
+            "headline": headline,
+            "by_quorum": {
+                "verified": ByQuorum::of_joins(&self.joins).summary(),
+                "first_message": ByQuorum::of_first_messages(&self.joins).summary(),
+                "delivery": self.delivery_by_quorum().summary(),
+            },
+            "file_systems": self.file_systems,
             "joins": self.joins.len(),
             "wrong": self.wrong(),
             "unfinished": self.unfinished(),
@@ -141,6 +166,18 @@ impl Outcome {
         let troubles = self.troubles.iter().cloned();
         let split = self.split.iter().map(Camp::complaint);
         split.chain(wrong).chain(troubles).chain(unfinished).chain(disagreeing).chain(undelivered)
+    }
+
+    fn quorum_figures(&self, limit_ms: u32) -> Vec<Figure> {
+        let steps = [
+            (ByQuorum::of_joins(&self.joins), "verified join", limit_ms.into()),
+            (ByQuorum::of_first_messages(&self.joins), "first message", 1500.0),
+            (self.delivery_by_quorum(), "a message reaches 99%", delivery::TARGET_MS),
+        ];
+        let figures = |(times, name, target_ms): (ByQuorum, &str, f64)| {
+            times.figures(&format!("with a quorum in reach: {name}"), target_ms)
+        };
+        steps.into_iter().flat_map(figures).collect()
     }
 
     fn join_figures(&self) -> Vec<Figure> {
@@ -450,10 +487,6 @@ impl Outcome {
     fn unacknowledged(&self) -> usize {
         self.users.iter().filter(|user| user.acknowledged_ms.is_none()).count()
     }
-}
-
-fn wait(from_ms: f64, until_ms: Option<f64>) -> Option<f64> {
-    until_ms.map(|until_ms| (until_ms - from_ms).max(0.0))
 }
 
 fn time_to(stage: Stage, join: &JoinRow) -> Option<f64> {
