@@ -27,8 +27,8 @@ struct Line {
     /// The events that it was sent in transactions.
     received: Vec<Value>,
     refuses_transactions: bool,
-    /// Further fields of its answer to `send_join`.
-    receipt: serde_json::Map<String, Value>,
+    /// A further field of its answer to `send_join`, as text. A handler that is busy for long answers no pings.
+    receipt: Option<String>,
     /// Whether a page begins below the event that is named, which then comes by its ID, as with Conduit.
     omits_seeds: bool,
     /// If there is one, a request for a larger page is never answered.
@@ -82,14 +82,13 @@ async fn make_join(
 }
 
 /// It takes any join, and by default claims a state of just the create event.
-async fn send_join(State(line): State<Shared>, body: axum::body::Bytes) -> Json<Value> {
+async fn send_join(State(line): State<Shared>, body: axum::body::Bytes) -> String {
     let Line { events, tells_the_true_state, receipt, .. } = &mut *line.lock().unwrap();
     let entries = if *tells_the_true_state { events.len() } else { 1 };
     let state = Vec::from_iter(events[..entries].iter().map(value));
     events.push(Pdu::parse(&body, RoomVersion::V12).unwrap());
-    let mut answer = json!({"state": state, "auth_chain": []});
-    answer.as_object_mut().unwrap().extend(receipt.clone());
-    Json(answer)
+    let rest = receipt.as_deref().unwrap_or(r#""auth_chain":[]"#);
+    format!(r#"{{"state":{},{rest}}}"#, json!(state))
 }
 
 async fn backfill(State(line): State<Shared>, query: Query<Vec<(String, String)>>) -> Json<Value> {
@@ -404,7 +403,7 @@ fn the_history_comes_from_the_one_of_300_servers_that_has_it_also_after_a_restar
     let servers = Vec::from_iter(gone.into_iter().chain([archive.stranger.name.clone()]));
     let old = home.events();
     home.line.lock().unwrap().withheld.extend(old.iter().map(Pdu::id));
-    home.line.lock().unwrap().receipt.insert("servers_in_room".into(), json!(servers));
+    home.line.lock().unwrap().receipt = Some(format!(r#""servers_in_room":{}"#, json!(servers)));
     assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
     let status = |node: &Node| node.get(&room_path(&home.room_id, "join")).json;
     eventually(|| status(&node)["advice"].as_str().is_some_and(|it| it.contains("assume.from")));
@@ -418,8 +417,8 @@ fn the_history_comes_from_the_one_of_300_servers_that_has_it_also_after_a_restar
 #[test]
 fn an_answer_to_send_join_is_read_however_much_else_it_has() {
     let (home, node) = (Homeserver::new("public"), Node::new().started());
-    let chain = vec![json!({"content": "x".repeat(62_000)}); 1100];
-    home.line.lock().unwrap().receipt.insert("auth_chain".into(), chain.into());
+    let chain = vec![json!({"content": "x".repeat(62_000)}).to_string(); 1100].join(",");
+    home.line.lock().unwrap().receipt = Some(format!(r#""auth_chain":[{chain}]"#));
     assert_eq!(last_status(&home.join(&node, "resident"))["stage"], "resident");
 }
 
