@@ -13,6 +13,8 @@ A source is named because some history cannot be checked, and lost keys are a co
 A server checks a source only once it has a state of its own, which is when one of its users is in the room. `protocol/src/sources.rs` decides on signatures,
 and `room/src/room/assuming/` applies the authorisation rules and decides on merges. [The protocol's page](../docs/protocol/gaps.md#what-a-source-cannot-forge) has the three checks.
 
+Our first version also required that the room was serving. But gaps show right after a restart, while it still catches up, so a source could forge anything then.
+
 ## Options for signatures
 
 | Option | Result |

@@ -13,6 +13,7 @@ from lib.gaps import (
     has_state,
     make_gap,
     start_together,
+    unreachable,
 )
 from lib.hostile import Hostile, event_id, new_key
 from lib.scenarios import (
@@ -122,6 +123,21 @@ def source_forges_no_ban():
 def source_bans_no_creator_on_an_absent_auth_event():
     """The same, but the ban also cites an event that nobody has."""
     ban_the_creator(True)
+
+
+@must_hold
+def source_forges_nothing_while_the_room_catches_up():
+    """A restarts, and waits for a third server that is down. Meanwhile the source offers power levels in the creator's name. In the control the state is true."""
+    offer = Offer()
+    server, levels = offer.server, offer.state[LEVELS, ""]
+    with set_up():
+        offer.third.port = int(offer.third.name.rsplit(":", 1)[1])
+        server.kill(), unreachable(offer.third), server.launch()
+        require(within(10, lambda: server.call("/health").status == 200), "A does not start")
+    forged = {"users": {offer.source.user: 9000}}
+    CONTROL or offer.add(offer.source, LEVELS, "", forged, offer.auth_of(server.user), sender=server.user)
+    await_state(server, offer.room, offer.show()), server.require_ready(60)
+    eventually(5, lambda: require(entries(server, offer.room)[LEVELS, ""] == levels, "A has the forged power levels"))
 
 
 @must_hold
@@ -333,7 +349,8 @@ def endless_gaps_silence_nobody():
     return seen
 
 
-run([source_removes_no_higher_user, source_forges_no_ban, source_bans_no_creator_on_an_absent_auth_event,
+run([source_forges_nothing_while_the_room_catches_up,
+     source_removes_no_higher_user, source_forges_no_ban, source_bans_no_creator_on_an_absent_auth_event,
      source_gains_no_power_by_citing_no_power_levels, source_puts_no_older_topic_back, source_forges_no_ban_under_a_key_that_it_has_made_up,
      ban_under_a_new_key_of_a_silent_server_is_not_lifted, entries_under_a_withheld_key_stop_no_crossing,
      ban_by_a_server_that_has_lost_its_key_survives_a_crossing, edit_of_redacted_levels_survives_a_crossing,

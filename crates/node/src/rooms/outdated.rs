@@ -259,7 +259,8 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                 format!(
                     "{server} has events in that room that cannot be resolved here, and a new event \
                      could undo them. If that lasts, name it in `assume.from`, or run \
-                     `roomstate accept-loss` if it is gone. A leave can go `via` it"
+                     `roomstate accept-loss` if it is gone. A leave can go `via` it. If it is named \
+                     already, the log says why its state is not taken, and what to do"
                 )
             })
         }

@@ -37,10 +37,10 @@ impl LiveRoom {
     }
 
     /// The present state, once one of our users is in it. Until then the room may lack any part of the past,
-    /// even the true events of an earlier server of our name.
+    /// even the true events of an earlier server of our name. A room that is catching up after a restart has one.
     pub fn own_state(&mut self) -> Result<Option<StateId>, JobError> {
         let name = self.context.settings.name.clone();
-        let has_joined = self.require_serving().is_ok() && self.present().is_in_room(&name)?;
+        let has_joined = self.is_whole() && self.present().is_in_room(&name)?;
         has_joined.then(|| self.present().state()).transpose()
     }
 
