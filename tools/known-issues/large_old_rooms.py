@@ -9,7 +9,7 @@ from lib.clients import MEMBER, Person, homeserver
 from lib.federation import Server, escape, in_room
 from lib.gaps import Home, await_event, await_state, entries, unreachable
 from lib.hostile import Hostile, event_id, now_ms
-from lib.scenarios import CONTROL, Background, require, run, set_up, within
+from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 
 LEVELS, TROLL = "m.room.power_levels", "@troll:example.org"
 SERVERS, VANISHED, USERS_EACH = 30, 10, 100
@@ -117,6 +117,7 @@ def require_synapse_s_state(server, home, room):
     require(within(30, lambda: entries(server, room) == home.entries(room)), f"{server} and Synapse have different states")
 
 
+@must_hold
 def newcomer_joins_a_large_old_room_on_fresh_witnesses():
     """Two fresh witnesses resolve the room. A third server's client joins by alias on their word, and talks.
 
@@ -136,7 +137,7 @@ def newcomer_joins_a_large_old_room_on_fresh_witnesses():
     proof = ada.join(f"#lobby:{home.name}")["org.roomstate.join"]
     joined_s = time.monotonic() - began
     message = ada.say(room)
-    await_event(home, message, 60)
+    await_event(home, message, PATIENCE_S)
     heard_s = time.monotonic() - began
     is_verified = proof["basis"] == "witnesses" and set(proof["witnesses"]) == {it.name for it in witnesses}
     require(is_verified, f"the join took {joined_s:.1f} s, and rests on {proof}")
@@ -153,6 +154,7 @@ def newcomer_joins_a_large_old_room_on_fresh_witnesses():
             f"its message is on Synapse after {heard_s:.2f} s, and after the purge a witness is ready in {late_s:.1f} s")
 
 
+@must_hold
 def first_witness_gets_into_a_large_purged_room():
     """Synapse purges the history before any witness has it. A fresh witness names it in `assume.from`, and gets its state.
 
