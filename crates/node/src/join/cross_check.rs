@@ -1,7 +1,7 @@
 //! Keeping watch on a room's notaries, while they are a member's witnesses.
 //!
 //! The only remedy is stage 3. It begins in the background if the room has no notary to spare, once the
-//! member is read-only, and after any server's objection. So a liar costs no more than one recomputation.
+//! notaries have long been silent, and after any server's objection. So a liar costs no more than one recomputation.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -43,7 +43,9 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
     let check = CrossCheck { parts, join, member, event: beginning.join, at_join };
     drop(saved);
     let read_only = async {
-        member.until_read_only().await;
+        member
+            .until_notaries_are_gone(|| join.read(|it| it.contacts.clone()).unwrap_or_default())
+            .await;
         recompute(join, "no notary has signed the room's state lately").await;
     };
     let differing = async {
@@ -51,14 +53,29 @@ pub(super) async fn run(parts: &Parts, join: &Join, member: Option<&Member>) {
         recompute(join, "the room's notaries contradict each other").await;
     };
     let no_spare = async {
-        while member.has_spare_notary().await || member.ending().is_some() {
-            sleep(*TIMERS.join.cross_check.end()).await;
-            member.until_taking_part().await;
-        }
+        until_no_notary_is_spare(member).await;
         recompute(join, "the room has no notary to spare").await;
     };
     let asking = join.with_contacts(|contacts| check.keep_asking(contacts));
     tokio::join!(no_spare, read_only, differing, asking, check.watch_for_loss());
+}
+
+/// A notary that has answered once gets a second chance, since it may be restarting. While the member is stale, the
+/// silence may be its own line's.
+async fn until_no_notary_is_spare(member: &Member) {
+    let mut has_second_chance = false;
+    loop {
+        let has_spare = member.has_spare_notary().await;
+        let is_excused = has_spare.is_none()
+            && (member.status().stale || std::mem::take(&mut has_second_chance));
+        if has_spare != Some(true) && !is_excused && member.ending().is_none() {
+            return;
+        }
+        has_second_chance |= has_spare == Some(true);
+        let pauses = &TIMERS.join.cross_check;
+        sleep(if is_excused { *pauses.start() } else { *pauses.end() }).await;
+        member.until_taking_part().await;
+    }
 }
 
 /// Waits until the recomputed room has taken over. It does once it has the member's heads, which a notary

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roomstate_certificate::Policy;
 use roomstate_event::{EventId, Pdu, ServerName};
-use roomstate_federation::Lane;
+use roomstate_federation::{Lane, now};
 use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, Place, PlaceRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,7 @@ impl Member {
     /// Whether `user`, whose join this member began with, is in the room now. The member's own state is
     /// always a little behind, and never shows a removal that has ended its feed.
     pub(crate) async fn is_joined(&self, user: &str) -> Result<bool, MemberError> {
+        self.contacts.lock().user_asked_at = Some(now().time);
         let is_join = |event: &Pdu| membership_of(event).as_deref() == Some("join");
         let is_users = |it: &&Pdu| it.event_type() == MEMBER && it.state_key() == Some(user);
         let unconfirmed = self.view.borrow().beyond_heads().rfind(is_users).cloned();

@@ -1,11 +1,14 @@
 //! What differs for a member whose witnesses are the room's notaries, which its operator has not chosen.
 
 use futures::StreamExt;
+use rand::SeedableRng;
 use roomstate_certificate::{At, Claim, Freshness, Signed};
 use roomstate_event::ServerName;
 use roomstate_federation::{ClientError, now};
+use roomstate_protocol::Random;
 use roomstate_protocol::join::ChosenBy;
 use roomstate_protocol::join::cross_check::Believed;
+use roomstate_protocol::join::outage::{Outage, Sample};
 use tokio::time::{sleep, timeout};
 
 use super::{Inner, Member, TIMERS};
@@ -106,8 +109,8 @@ fn shows_following(Signed { statement, signature }: &Signed, believed: &Believed
 
 impl Member {
     /// Whether any one server could fail, and leave this member a notary and a feeder outside its family.
-    /// Only notaries count that show, within a while, that they follow the room.
-    pub(crate) async fn has_spare_notary(&self) -> bool {
+    /// Only notaries count that show, within a while, that they follow the room. It is `None` if too few have answered.
+    pub(crate) async fn has_spare_notary(&self) -> Option<bool> {
         let asking = async {
             loop {
                 match self.ask_for_spare_notary().await {
@@ -116,8 +119,10 @@ impl Member {
                 }
             }
         };
-        self.witnesses().count() > 1
-            && timeout(TIMERS.feed.member_read_only, asking).await.unwrap_or(false)
+        if self.witnesses().count() < 2 {
+            return Some(false);
+        }
+        timeout(TIMERS.feed.member_read_only, asking).await.ok()
     }
 
     /// Asks each notary once. Returns `None` if that leaves it open.
@@ -145,16 +150,41 @@ impl Member {
         None
     }
 
-    /// Waits until this member has been read-only for a little while. It is so at first after any start.
-    pub(crate) async fn until_read_only(&self) {
-        sleep(TIMERS.feed.member_read_only).await;
-        let mut was_read_only = false;
+    /// Waits until the notaries have been silent for [too long](roomstate_protocol::join::outage).
+    /// The join's `contacts` could give the history too.
+    pub(crate) async fn until_notaries_are_gone(&self, contacts: impl Fn() -> Vec<ServerName>) {
+        // A member is read-only at first after any start.
+        let (began, mut random) = (now().time, Random::from_rng(&mut rand::rng()));
+        let mut outage = Outage::new(&mut random, &TIMERS);
         loop {
-            let is_read_only = self.ending().is_none() && self.status().read_only;
-            if std::mem::replace(&mut was_read_only, is_read_only) && is_read_only {
+            let (status, user_asked_at) = (self.status(), self.contacts.lock().user_asked_at);
+            let is_recent = |at| now().since(at) < TIMERS.feed.member_read_only;
+            let is_read_only = self.ending().is_none() && status.read_only && !is_recent(began);
+            let reaches_resident = match status.read_only && self.ending().is_none() {
+                true => {
+                    status.feeder.is_some() || Box::pin(self.reaches_resident(contacts())).await
+                }
+                false => status.feeder.is_some(),
+            };
+            let is_urgent = status.unconfirmed > 0
+                || user_asked_at.is_some_and(is_recent)
+                || self.contacts.lock().lacks_witnesses;
+            let sample = Sample { is_read_only, reaches_resident, is_urgent };
+            // The feed may have come back during the question.
+            if outage.observe(now().time, sample, &TIMERS) && self.status().read_only {
                 return;
             }
             sleep(TIMERS.feed.feed_trial).await;
         }
+    }
+
+    async fn reaches_resident(&self, mut residents: Vec<ServerName>) -> bool {
+        for known in self.before_witnesses(self.contacts.lock().in_order(&[])) {
+            residents.extend((!residents.contains(&known)).then_some(known));
+        }
+        let ask = async |resident: ServerName| {
+            Ok(self.services.client.get(&resident, "/_matrix/federation/v1/version").send().await?)
+        };
+        self.ask_in_order(residents, TIMERS.feed.member_hedge, ask).await.is_ok()
     }
 }

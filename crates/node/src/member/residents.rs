@@ -45,6 +45,8 @@ pub(super) struct Contacts {
     pub proven_notaries: HashMap<ServerName, Time>,
     /// When each witness may next be offered the bans that it lacks.
     pub next_offers: HashMap<ServerName, Time>,
+    /// When one of our users last asked to send an event, or to join again.
+    pub user_asked_at: Option<Time>,
     /// Whether two notaries have answered a question differently, since this was last looked at.
     pub have_notaries_differed: bool,
     /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.

@@ -46,6 +46,7 @@ impl Member {
     /// Sends an event as one of this server's users, and returns it once it is durable here and
     /// `threshold` witnesses have saved it. A request that repeats a transaction gets the earlier event.
     pub async fn send(&self, draft: Draft, planner: Option<&Planner>) -> Result<Pdu, MemberError> {
+        self.contacts.lock().user_asked_at = Some(now().time);
         let transaction = planner.map(Planner::transaction);
         if let (None, Some(ending)) = (transaction, self.ending()) {
             // A request that was under way at the handover has left its event here only afterwards.
@@ -179,7 +180,7 @@ impl Member {
         }
         match self.read(move |member, database, _| own_copies::get(member, database, &id)).await? {
             Some(event) => Ok(event),
-            // Feeds and pages leave signatures out.
+            // The signatures from feeds and pages are unchecked.
             None => Ok(self.event(id).await?.pdu.try_sign(self.services.client.signing_key())?),
         }
     }

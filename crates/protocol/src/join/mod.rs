@@ -15,6 +15,7 @@ mod failure;
 mod fallback;
 mod kept;
 mod newcomer;
+pub mod outage;
 mod outcome;
 pub mod plain;
 mod quorum;
