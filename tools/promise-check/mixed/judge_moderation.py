@@ -149,5 +149,6 @@ class Moderation(Excuses):
                     is_excused = self.was_removed(line | {"room": room_id}) or self.lost_disk(line["server"], line["t1"], NEVER)
                     may_read = has_joined_since and room_id not in self.hidden or "join" in self.memberships_before(room_id, name, user)
                     times = [room.events[name]["at"]] + [line["t1"]] * (room_id not in self.hidden)
-                    self.check(150, "users read only what they may", is_excused or may_read or self.read_under_an_uncopied_join(line, room_id)
-                               or any(self.membership_may_be_back(room_id, self.user_id(user), at, "join") for at in times), line, room_id=room_id, event=name)
+                    self.check(150, "users read only what they may", is_excused or may_read
+                               or any(self.membership_may_be_back(room_id, self.user_id(user), at, "join") for at in times)
+                               or self.read_under_an_uncopied_join(line, room_id), line, room_id=room_id, event=name)
