@@ -23,4 +23,15 @@ No server would take such an event, this one included. Waiting for the history i
 
 **Test.** `acknowledged-join-outlasts-its-contact-s-disk`, and `join-that-two-residents-hold-waits-for-no-slow-history` for the other side.
 
-**Cost.** The first guest of a room whose history takes over 20 seconds sees an error, and the room a little later. The operator's join is unchanged, since its status names the holders.
+**Cost.** The first guest of a room whose history takes over 20 seconds sees an error, and the room a little later.
+
+## So had the operator
+
+The local API's answer to `until: verified` still ended with success on one disk, and so did `roomstate join`, which then exited and fetched nothing.
+
+**Fix.** Both wait by the same rule, `outlasts_a_disk`. The wait adds no status, because programs compare the last one's stage with the one that they asked for, and read its evidence.
+It has no fixed limit, which would fail every large room. It ends with an error once nothing has come for a minute, or the server stops.
+
+**Test.** `operator-s-join-outlasts-its-contact-s-disk` and `operator-s-join-on-one-disk-ends-with-an-error`.
+
+**Cost.** The first join of a room with one resident takes as long as its history, if it has no witnesses.

@@ -1,8 +1,10 @@
 """The only server that has taken a join loses its disk."""
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from lib.clients import Person, accept_loss, homeserver
-from lib.federation import escape, start_all
+from lib.federation import escape, in_room, start_all
 from lib.members import Front, Links
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
@@ -106,7 +108,44 @@ def join_that_two_residents_hold_waits_for_no_slow_history():
     eventually(60, lambda: require((sent := bob.try_to_say(room)).status == 200, f"a message gets {sent}"))
 
 
+@set_up()
+def room_on_one_disk():
+    a, b = homeserver("A"), homeserver("B", links=(links := Links()))
+    front = Front(links, b, a)
+    start_all([a, b])
+    room, front.meddle = Person(a, "ada").create(), withhold_events
+    return a, b, room, front
+
+
+@must_hold
+def operator_s_join_outlasts_its_contact_s_disk():
+    """The same through the local API, with `until: verified`. The history is held back for 5 s, or until the answer has ended. A then
+    loses its disk. In the control it keeps that."""
+    a, b, room, front = room_on_one_disk()
+    threading.Timer(5, lambda: setattr(front, "meddle", pass_on)).start()
+    join = b.join(room, [a], patience=90)
+    require(join.reached("verified") and join.last["stage"] == "verified", f"the join gets {join}")
+    if not CONTROL:
+        a.wipe(), a.launch(), accept_loss(a)
+    eventually(20, lambda: require((state := b.state(room)).status == 200, f"the join got {join}, and the room gets {state}"))
+
+
+@must_hold
+def operator_s_join_on_one_disk_ends_with_an_error():
+    """The history does not come. Both forms of the answer must say so, and end. In the control it comes."""
+    a, b, room, front = room_on_one_disk()
+    front.meddle = pass_on if CONTROL else withhold_events
+    with ThreadPoolExecutor() as pool:
+        streamed = pool.submit(b.join, room, [a], patience=100)
+        body = {"user": b.user, "via": [a.name], "until": "verified"}
+        plain, join = b.call(in_room(room, "join?stream=false"), body, timeout=100), streamed.result()
+    require(plain.status == (200 if CONTROL else 503), f"the plain answer is {plain}")
+    require(join.reached("verified") if CONTROL else f"only {a.name} has" in join.last.get("error", ""), f"the stream ends with {join}")
+
+
 run([
+    operator_s_join_outlasts_its_contact_s_disk,
+    operator_s_join_on_one_disk_ends_with_an_error,
     events_of_a_server_that_has_left_arrive_after_its_restart,
     events_of_a_server_that_has_left_arrive_where_it_is_unknown,
     events_of_a_kicked_server_arrive_after_its_restart,

@@ -35,7 +35,8 @@ pub struct Args {
     /// The user to let in [default: @roomstate:NAME].
     #[arg(long, value_name = "USER_ID")]
     user: Option<String>,
-    /// How far to go: verified, whole-state or resident.
+    /// How far to go: verified, whole-state or resident. Without witnesses, it also waits until a
+    /// second resident has the join, or the history is here.
     #[arg(long, value_name = "STAGE", default_value = "resident")]
     until: Stage,
     /// Print one JSON object for each stage.
@@ -152,6 +153,9 @@ async fn follow(
             tell(format_args!("  {} recomputed", Count(status.events_fetched as usize, "event")));
         }
         told = progress;
+    }
+    if server.stop().is_requested() {
+        anyhow::bail!("interrupted; run it again to go on");
     }
     Ok(if is_assumed { crate::NOT_YET_RESOLVABLE.into() } else { ExitCode::SUCCESS })
 }

@@ -230,7 +230,8 @@ impl Server {
     }
 
     /// Joins a room. Returns once stage 1 has passed or failed; the rest goes on by itself, also
-    /// after a restart. The stream gives each new status until the join has gone as far as asked.
+    /// after a restart. The stream gives each new status until the join has gone as far as asked,
+    /// and ends once that would outlast another server's disk.
     ///
     /// Asking again for a room gives the join that is there, and takes it further if need be. A
     /// withdrawn join is made anew, and so is an unverified one whose contact is no longer named.
@@ -240,7 +241,8 @@ impl Server {
         request: join::JoinRequest,
     ) -> Result<impl futures::Stream<Item = join::JoinStatus> + use<>, MatrixError> {
         self.sync.share_posted(room_id, &request.via);
-        Ok(self.joins.join(Arc::new(self.matrix.clone()), room_id, request).await?)
+        let statuses = self.joins.join(Arc::new(self.matrix.clone()), room_id, request).await?;
+        Ok(self.joins.acknowledge(statuses))
     }
 
     /// Makes and saves an event of one of this server's users, as [`Author::send`] describes.

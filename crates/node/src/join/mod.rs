@@ -30,6 +30,7 @@ mod residency;
 pub mod resident;
 mod returning;
 mod saved;
+mod second_disk;
 mod stages;
 mod stalls;
 mod stand_in;

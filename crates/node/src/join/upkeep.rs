@@ -7,7 +7,7 @@ use roomstate_certificate::Conviction;
 use roomstate_event::{EventId, Pdu, ServerName, is_user_of};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
-use roomstate_protocol::join::spreading::{HOLDERS_WANTED, Spreading};
+use roomstate_protocol::join::spreading::{Spreading, outlasts_a_disk};
 use tokio::time::sleep;
 
 use super::newcomer::holders_of;
@@ -23,8 +23,7 @@ pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) 
     let mut refusals = BTreeMap::new();
     let is_convicted = |name: &ServerName| parts.disputes.convictions().is_convicted(name);
     let is_needed = |status: JoinStatus| {
-        status.held_by.len() < HOLDERS_WANTED
-            && status.stage < Stage::Resident
+        !outlasts_a_disk(status.held_by.len(), status.stage == Stage::Resident)
             && (status.error.is_none() || status.withdrawn == Some(Withdrawal::ResolvedAway))
     };
     while join.status().is_some_and(is_needed) {

@@ -13,6 +13,12 @@ pub const HOLDERS_WANTED: usize = 2;
 /// How many residents are offered the join in one round.
 const OFFERS_IN_A_ROUND: usize = 3;
 
+/// Whether a join without witnesses would outlast any one other server's disk. The history that it was checked on has
+/// no signatures to pass on, so that takes the fetched room, or a second resident among its `holders`.
+pub fn outlasts_a_disk(holders: usize, is_room_here: bool) -> bool {
+    is_room_here || holders >= HOLDERS_WANTED
+}
+
 /// Whose turn it is to be offered the join.
 pub struct Spreading {
     residents: VecDeque<ServerName>,

@@ -77,6 +77,8 @@ timers! {
     history_check: Duration = secs(20 * 60),
     /// A contact whose history stream is silent for this long has stalled.
     history_silence: Duration = secs(30),
+    /// A request whose join is on one resident's disk alone fails once nothing of the room has come for this long.
+    second_disk: Duration = secs(60),
     /// How long a join waits for a notary. It then goes without, and all residents must fetch our key.
     wait_for_staple: Duration = millis(600),
     /// A join's status shows its progress this often, which is enough for a progress bar.

@@ -37,6 +37,8 @@ pub(super) struct StreamQuery {
 /// asked for. The join goes on if the client hangs up, and after a restart. Through a server that
 /// speaks only Matrix, the stage is `unverified` until the whole history has been recomputed.
 ///
+/// Without witnesses, the answer ends only once a second resident holds the join, or the history is here.
+///
 /// A further user of this server joins in the same way. The stage is then that of the whole server.
 #[utoipa::path(
     post,
@@ -51,7 +53,8 @@ pub(super) struct StreamQuery {
             content((JoinStatus = "application/json"), (JoinStatus = "application/x-ndjson"))
         ),
         (status = 403, description = "The user is banned, or the room is closed", body = Error),
-        (status = 502, description = "No contact gave a join that could be verified", body = Error)
+        (status = 502, description = "No contact gave a join that could be verified", body = Error),
+        (status = 503, description = "Try again, as when only the contact holds the join, and its history does not come", body = Error)
     )
 )]
 pub(super) async fn join(
@@ -81,18 +84,20 @@ pub(super) async fn join(
         statuses => (statuses?.boxed(), None),
     };
     let host = server.clone();
-    let statuses = statuses
+    let statuses = (server.joins.acknowledge(statuses))
         .map(move |it| if Some(it.event_id) == old_join { safe_to_show(&host, it) } else { it });
     let statuses = match further {
         Some(further) => statuses.map(move |it| further.clone().with_progress_of(it)).boxed(),
         None => with_copies_of_the_record(server.clone(), statuses).boxed(),
     };
-    let statuses = statuses.take_until(server.stop().requested());
     if stream == Some(false) {
         let last = statuses.fold(None, |_, status| std::future::ready(Some(status))).await;
         let is_final = |it: &JoinStatus| it.stage >= until || it.error.is_some();
         let last = last.filter(|it| is_final(it) || !server.stop().is_requested());
         let last = last.ok_or_else(|| errors::unavailable("the server is stopping"))?;
+        if last.withdrawn.is_none() && last.refused_by.is_empty() {
+            server.joins.require_second_disk(&room_id, &last.user)?;
+        }
         return Ok(Json(last).into_response());
     }
     let lines = statuses.map(|status| {

@@ -15,7 +15,6 @@ use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, MAX_CONTACTS, Sta
 use roomstate_node::rooms::{Act, remaining_without_us, require_current};
 use roomstate_node::{Draft, JobError, Priority, errors};
 use roomstate_protocol::Timers;
-use roomstate_protocol::join::spreading::HOLDERS_WANTED;
 use roomstate_store::copied::Row;
 use roomstate_users::JoinBasis;
 
@@ -242,7 +241,7 @@ pub(super) async fn join(
         server.replicas().save_copies(&[joined.0.to_json().into()]).await?;
     }
     note_return(&server, &room_id, &draft.sender).await?;
-    require_second_disk(&server, &room_id, &draft.sender)?;
+    server.joins.require_second_disk(&room_id, &draft.sender)?;
     Ok(basis_of(&server, &room_id))
 }
 
@@ -321,22 +320,4 @@ async fn join_as_newcomer(
         Ok(())
     });
     tokio::time::timeout(PATIENCE_FOR_HISTORY, finishing).await.unwrap_or(Ok(())).map(|()| true)
-}
-
-/// A join is acknowledged only once it would outlast another server's disk. The history that it was checked on has
-/// no signatures to pass on, so that takes the fetched room, witnesses, or a second resident.
-fn require_second_disk(server: &Server, room_id: &RoomId, user: &str) -> Result<(), MatrixError> {
-    let is_on_one_disk = |it: &JoinStatus| {
-        it.user == user
-            && it.basis == "history"
-            && it.stage < Stage::Resident
-            && it.held_by.len() < HOLDERS_WANTED
-    };
-    match server.joins.get(room_id).ok().and_then(|it| it.status()).filter(is_on_one_disk) {
-        Some(JoinStatus { sender, .. }) => Err(errors::unavailable(format!(
-            "only {sender} has that room and your join so far. This server is still fetching its history, \
-             and the room comes with a later sync once that is here"
-        ))),
-        None => Ok(()),
-    }
 }
