@@ -18,8 +18,11 @@ and has not called, the sender offers it all that it lacks. The rule is `protoco
 So a resident that is catching up is never pushed to, and while other servers do reach us the wait is a minute. A hostile resident can claim to lack everything. It then gets two offers
 after each comparison, at its own budget's expense, and only what it may read.
 
+At first only a server that may read the whole room was pushed to. So in a room of two servers, the ban of the other's last user never arrived, and that user's messages still got 200.
+The rule is now that a server is pushed whatever it could have pulled. We no longer compare with a removed server, so it is asked for its forward extremities alone, and is told of no later event.
+
 **Test.** The scenarios in `tools/known-issues/uncallable_residents.py`.
 
 **What remains.** A backlog goes at 96 events for each comparison, which is 64 a second by calculation. Such a server cannot be a contact or a witness. A join through it fails, and its error names `/_roomstate`.
-Only a server that may read the whole room is pushed to. So in a room of two servers, the ban of the other's last user had not arrived after 45 seconds, and that user's message still got 200.
+A removed server is asked only every 30 seconds, so its backlog is slower still.
 A resident that waits for it after a lost disk goes on waiting, until its operator accepts the loss.

@@ -68,6 +68,32 @@ def backlog_from_behind_a_matrix_proxy_arrives_and_warns():
 
 
 @must_hold
+def ban_from_behind_a_matrix_proxy_arrives(is_down=False):
+    """That user speaks, bans the other server's only user, and speaks again. The other server must get all up to the ban, and no more."""
+    with set_up():
+        server, other = behind_a_matrix_proxy(), homeserver("B").start()
+        ada, bob = Person(server, "ada"), Person(other, "bob")
+        ada.join(room := bob.create(room_version="11"), other)
+        ada.await_event(room, bob.put(room, "m.room.power_levels", {"users": {ada.id: 100}}))
+        is_down and other.kill()
+        said = [ada.say(room) for _ in range(150 if is_down else 1)]
+        ada.do(room, "ban", bob), ada.say(room, "after the ban")
+        if is_down:
+            server.kill(), server.start(), other.start()
+    is_out = lambda: room not in bob.ask("GET", "joined_rooms").json.get("joined_rooms", [room])
+    require(within(90, is_out), "the banned user still lists the room after 90 s")
+    require(has_state(other, room, said[-1]), "the message before the ban is lacking")
+    time.sleep(5)
+    require(not any(b"after the ban" in it.read_bytes() for it in other.data.rglob("*") if it.is_file()), "a later message has leaked")
+
+
+@must_hold
+def ban_from_behind_a_matrix_proxy_arrives_after_restarts():
+    """The same while the other server is down, after 150 messages. The banning server is then restarted."""
+    ban_from_behind_a_matrix_proxy_arrives(is_down=True)
+
+
+@must_hold
 def events_from_behind_a_new_firewall_arrive():
     """A has a message of C's, which then vanishes, and speaks itself. When B is back, nobody can connect to A. In the control they can."""
     with set_up():
@@ -95,4 +121,5 @@ def join_through_a_matrix_proxy_works_or_says_why():
 
 
 run([messages_from_behind_a_matrix_proxy_arrive, backlog_from_behind_a_matrix_proxy_arrives_and_warns,
+     ban_from_behind_a_matrix_proxy_arrives, ban_from_behind_a_matrix_proxy_arrives_after_restarts,
      events_from_behind_a_new_firewall_arrive, join_through_a_matrix_proxy_works_or_says_why], seconds=180)

@@ -126,6 +126,7 @@ async fn compare_and_pull(
         // A stranger is asked for no event, and is never recommended. If it has a join, it will offer that.
         Ok((role, ..)) if role.is_stranger() => {
             let _ = offer::offer_removal(leader).await;
+            let _ = pushing::push_removal_if_it_cannot_pull(leader, sync).await;
             return Report::new(request, Outcome::Absent);
         }
         Ok((role, newest, blank_acls, _)) => {

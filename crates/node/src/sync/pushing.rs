@@ -11,7 +11,7 @@ use roomstate_room::Position;
 use super::client::Remote;
 use super::offer::MAX_OFFERED;
 use super::room::RoomSync;
-use crate::{LiveRoom, Priority};
+use crate::{Access, LiveRoom, Priority};
 
 /// The most offers after one comparison. A hostile server can claim to lack everything.
 const MAX_OFFERS: usize = 2;
@@ -22,17 +22,50 @@ pub(super) async fn push_if_it_cannot_pull(
     sync: &RoomSync,
     theirs: &Heads,
 ) -> Result<(), ClientError> {
-    let (name, pushes) = (ServerName::from(remote.name), Arc::clone(&sync.pushes));
-    let end = Position::FIRST + remote.room.summary().resolved;
-    // One that is catching up lacks much, and has other sources.
-    let is_settled = theirs.caught_up && !theirs.amid_backlog;
-    if !is_settled || !pushes.lock().note_comparison(&name, end, now().time) {
+    match is_settled(theirs) && is_silent(remote, sync) {
+        true => push(remote, sync, theirs).await,
+        false => Ok(()),
+    }
+}
+
+/// Does the same for a removed server, with which we compare no more. It would pull up to its removal.
+pub(super) async fn push_removal_if_it_cannot_pull(
+    remote: Remote<'_>,
+    sync: &RoomSync,
+) -> Result<(), ClientError> {
+    let name = ServerName::from(remote.name);
+    let is_removed = move |room: &mut LiveRoom| {
+        room.require_serving()?;
+        Ok(room.present().has_had_user(&name) && room.present().require_some_access(&name).is_ok())
+    };
+    if !remote.room.unheld().run(Priority::Backlog, is_removed).await? || !is_silent(remote, sync) {
         return Ok(());
     }
+    let theirs = remote.heads(None).await?;
+    if is_settled(&theirs) { push(remote, sync, &theirs).await } else { Ok(()) }
+}
+
+/// One that is catching up lacks much, and has other sources.
+fn is_settled(theirs: &Heads) -> bool {
+    theirs.caught_up && !theirs.amid_backlog
+}
+
+/// Notes a turn with that server, and says whether it has failed to call for long enough.
+fn is_silent(remote: Remote<'_>, sync: &RoomSync) -> bool {
+    let end = Position::FIRST + remote.room.summary().resolved;
+    sync.pushes.lock().note_comparison(&remote.name.into(), end, now().time)
+}
+
+/// Offers the next of the events that it lacks, and could have pulled.
+async fn push(remote: Remote<'_>, sync: &RoomSync, theirs: &Heads) -> Result<(), ClientError> {
+    let (name, pushes) = (ServerName::from(remote.name), Arc::clone(&sync.pushes));
     let heads = theirs.heads.clone();
     let choose = move |room: &mut LiveRoom| {
-        room.present().require_full_access(&name)?;
-        let lacking = (&lacked_by(room, &heads)[..], room.end());
+        let readable = match room.present().require_some_access(&name)? {
+            Access::UpTo(tips) => tips.iter().filter_map(|id| room.position(id)).collect(),
+            _ => BTreeSet::from_iter(room.head_positions()),
+        };
+        let lacking = (&lacked_by(room, readable, &heads)[..], room.end());
         let push = pushes.lock().choose(&name, lacking, MAX_OFFERS * MAX_OFFERED, now().time);
         let mut events = Vec::new();
         for position in push.events {
@@ -60,10 +93,10 @@ pub(super) async fn push_if_it_cannot_pull(
     Ok(())
 }
 
-/// The events behind our forward extremities that are not behind these `heads`, oldest first.
-fn lacked_by(room: &LiveRoom, heads: &[EventId]) -> Vec<Position> {
+/// The events up to `ours` that are not behind these `heads`, oldest first.
+fn lacked_by(room: &LiveRoom, mut ours: BTreeSet<Position>, heads: &[EventId]) -> Vec<Position> {
     let mut theirs = BTreeSet::from_iter(heads.iter().filter_map(|id| room.position(id)));
-    let (mut ours, mut lacking) = (BTreeSet::from_iter(room.head_positions()), Vec::new());
+    let mut lacking = Vec::new();
     while let Some(position) = ours.pop_last() {
         while let Some(&later) = theirs.last().filter(|it| **it > position) {
             theirs.remove(&later);
