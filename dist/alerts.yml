@@ -32,7 +32,7 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: A Matrix server drops your users' events until you cross a gap. Name a server to follow in `assume.from`.
+          summary: A Matrix server drops your users' or members' events. `roomstate status` says whether to name a server in `assume.from`, or to let a user join.
       - alert: RoomstateNoNotaryInReach
         expr: roomstate_rooms_without_notary_in_reach > 0
         for: 15m

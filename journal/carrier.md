@@ -57,6 +57,20 @@ Now the tries behind a gap do not count. Nothing about that is stored: the list 
 Waiting could do the same by filling the list, which takes 4,096 events. So once it is half full, other servers' events are given up as before. If our own fill it, the later
 ones wait in the room's log.
 
+## A witness without a user
+
+Synapse names its extremities only in a template for a joined user. So a witness without a user could judge no carrier, never noticed a gap, and gave its members' events up after two hours, with no alert.
+A witness with a user carried them, and kept them behind a gap. `forwarded_events.py` has the four cases.
+
+The gap is now one of two *holds*, during which tries do not count. The other is a follower that gives none of our users a template, while it is owed events that we have taken from other servers.
+Our own users' events get no such hold, since that refusal means that the follower has their sender out of the room.
+
+| Other option | Why not |
+|---|---|
+| Ask for the template of a made-up user's join | It works only in public rooms, so the hold would be needed anyway |
+| Judge by the follower's newest events that we hold | They need not be its extremities, and a wrong guess lifts a ban |
+| Have the witness join by itself | Nobody has asked for that event |
+
 ## What remains
 
-Synapse names its extremities only in a template for a joined user. A witness without a user therefore sends no carrier for its members' events, and gives them up after two hours, also behind a gap.
+Of a backlog of more than 2,048 events that waits for two hours, members' events are given up although the alert is raised. Keeping them without blocking our users' takes a second place in the log for each follower.

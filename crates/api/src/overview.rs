@@ -185,6 +185,9 @@ pub struct Undelivered {
     /// Whether they wait for this server to cross a gap, beyond which that one has built. Name a server in `assume.from`.
     #[serde(default)]
     pub behind_gap: bool,
+    /// Whether they are other servers' events that wait for this one to have a user in the room. Let one join.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_user: bool,
 }
 
 /// A room in which the server takes part without holding it.

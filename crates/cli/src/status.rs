@@ -230,6 +230,8 @@ impl Report {
             write!(f, "\n    {events} not delivered to {}, {} given up", it.server, it.given_up)?;
             if it.behind_gap {
                 write!(f, ": it has built beyond a gap that this server has not crossed")?;
+            } else if it.needs_user {
+                write!(f, ": they wait until a user of this server has joined the room")?;
             }
         }
         let lacks_some = detail.stuck

@@ -103,7 +103,7 @@ metrics! {
     pub missing_keys: Gauge,
     /// Rooms that no new server or key can enter, because none of their notaries answers.
     pub rooms_without_notary_in_reach: Gauge,
-    /// Pairs of a room and a Matrix server that drops our events until we have crossed a gap there.
+    /// Pairs of a room and a Matrix server that drops our events until we have crossed a gap there, or have a user there.
     pub queues_behind_gaps: Gauge,
     /// 1 if every room is loaded and caught up.
     pub ready: Gauge,

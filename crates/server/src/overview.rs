@@ -125,11 +125,12 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             heard,
             stuck: is_stuck(room)?,
             undelivered: (roomstate_matrix::undelivered(room)?.into_iter().take(MOST_NAMED))
-                .map(|Debt { server, owed, given_up, behind_gap }| Undelivered {
+                .map(|Debt { server, owed, given_up, behind_gap, needs_user }| Undelivered {
                     server,
                     owed,
                     given_up,
                     behind_gap,
+                    needs_user,
                 })
                 .collect(),
             head_count,

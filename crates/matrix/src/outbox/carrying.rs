@@ -4,10 +4,12 @@ use std::collections::{BTreeSet, HashSet};
 use std::iter::successors;
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, ServerName, server_of};
+use roomstate_federation::ClientError;
 use roomstate_node::renewal::renew_before_merge;
 use roomstate_node::rooms::{membership_of, restricts};
 use roomstate_node::sync::users_to_ask_for;
 use roomstate_node::{Draft, JobError, LiveRoom, Priority};
+use roomstate_protocol::delivery::Hold;
 use roomstate_protocol::delivery::carrier::{EntryChange, Extremities, Strictness, Verdict, judge};
 use roomstate_room::Position;
 use tokio::time::sleep;
@@ -25,6 +27,15 @@ const MAX_REPLACED: usize = 1024;
 /// So often the turn for a large merge is waited for, before the next repeat has to try.
 const MAX_TURNS_AWAITED: usize = 3;
 
+/// How many of its forward extremities a follower has named.
+#[derive(Clone, Copy, PartialEq)]
+enum Naming {
+    All,
+    Some,
+    /// None, since it takes none of our users for joined.
+    Refused,
+}
+
 /// Judges a dropped event by the follower's forward extremities, and acts on the verdict.
 pub(super) async fn carry_dropped(
     follower: RemoteHistory<'_>,
@@ -37,9 +48,13 @@ pub(super) async fn carry_dropped(
     if event.origin() == matrix.name() && !users.iter().any(|it| it == event.sender()) {
         users.push(event.sender().into());
     }
-    let (tips, are_all) = match follower.forward_extremities(&users).await {
-        Err(error) if !users.is_empty() && is_passing(&error) => return Ok(()),
-        answer => answer.unwrap_or_default(),
+    let (tips, naming) = match follower.forward_extremities(&users).await {
+        Ok((tips, true)) => (tips, Naming::All),
+        Ok((tips, false)) => (tips, Naming::Some),
+        Err(_) if users.is_empty() => (Vec::new(), Naming::Refused),
+        Err(ClientError::Refused(error)) if error.status == 403 => (Vec::new(), Naming::Refused),
+        Err(error) if is_passing(&error) => return Ok(()),
+        Err(_) => (Vec::new(), Naming::Some),
     };
     let named = tips.clone();
     let lacking =
@@ -51,7 +66,7 @@ pub(super) async fn carry_dropped(
     let mut turns_left = MAX_TURNS_AWAITED;
     let verdict = loop {
         let (name, event, tips) = (holder.clone(), event.clone(), tips.clone());
-        let look = move |room: &mut LiveRoom| note_verdict(room, &name, &event, (tips, are_all));
+        let look = move |room: &mut LiveRoom| note_verdict(room, &name, &event, (tips, naming));
         match room.run(Priority::Bulk, look).await {
             Err(JobError::Overloaded { retry_after, .. }) if turns_left > 0 => {
                 turns_left -= 1;
@@ -71,7 +86,7 @@ pub(super) async fn carry_dropped(
             // Once the follower has the renewed bans, the next repeat finds the merge harmless.
             renew_before_merge(&matrix.author, room, id).await
         }
-        Verdict::BehindGap | Verdict::Repeat => Ok(()),
+        Verdict::BehindGap | Verdict::NeedsUser | Verdict::Repeat => Ok(()),
     }
 }
 
@@ -94,17 +109,19 @@ async fn send_carrier(
     Ok(())
 }
 
-/// Gives the verdict, and tells the follower's queue whether it waits behind a gap.
+/// Gives the verdict, and tells the follower's queue what it waits for.
 fn note_verdict(
     room: &mut LiveRoom,
     name: &ServerName,
     event: &Pdu,
-    (tips, are_all): (Vec<EventId>, bool),
+    (tips, naming): (Vec<EventId>, Naming),
 ) -> Result<Verdict, JobError> {
     let unresolved = Vec::from_iter(tips.iter().copied().filter(|id| !room.has_state(id)));
     let extremities = if !unresolved.is_empty() {
         Extremities::Unresolved
-    } else if !are_all {
+    } else if naming == Naming::Refused && queue::owes_taken(room, name)? {
+        Extremities::Refused
+    } else if naming != Naming::All {
         Extremities::Unknown
     } else {
         let depths = tips.iter().map(|id| Ok(room.held(id)?.depth()));
@@ -112,8 +129,14 @@ fn note_verdict(
         let branch = branch_from(room, event.id())?;
         Extremities::Resolved { depth, changes: changes_by_branch(room, name, &tips, &branch)? }
     };
-    queue::with_owed(room, name, |owed| owed.note_gap(unresolved))?;
-    Ok(judge(event.depth(), &extremities))
+    let verdict = judge(event.depth(), &extremities);
+    let hold = match verdict {
+        Verdict::BehindGap => Some(Hold::Gap(unresolved)),
+        Verdict::NeedsUser => Some(Hold::NoUser),
+        Verdict::Carry(_) | Verdict::WouldReset | Verdict::Repeat => None,
+    };
+    queue::with_owed(room, name, |owed| owed.note_hold(hold))?;
+    Ok(verdict)
 }
 
 /// The dropped event and those that follow it in once it has arrived, in the order of the log. These are its

@@ -5,7 +5,7 @@
 
 mod carrying;
 mod checking;
-mod gap_alert;
+mod hold_alert;
 mod lost_places;
 pub(crate) mod queue;
 
@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::checking::Checker;
-use self::gap_alert::GapAlert;
+use self::hold_alert::HoldAlert;
 pub(crate) use self::lost_places::guess_place;
 use self::queue::{News, Work};
 use super::Matrix;
@@ -190,7 +190,7 @@ impl Sender {
         let (mut summary, mut checking) = (room.watch(), JoinSet::new());
         // It is `None` once the follower has turned out to run roomstate.
         let (mut news, mut dropped) = (Some(News::default()), None);
-        let (mut pace, mut alert) = (Pace::of_inquiries(), GapAlert::new(self.checker.clone()));
+        let (mut pace, mut alert) = (Pace::of_inquiries(), HoldAlert::new(self.checker.clone()));
         let _ = summary.wait_for(|it| it.standing.is_serving()).await;
         self.find_place().await;
         loop {
@@ -210,7 +210,7 @@ impl Sender {
                 }
             };
             news = Some(News::default());
-            alert.set(work.is_behind_gap);
+            alert.set(work.hold.as_ref());
             let mut check_at =
                 (checking.is_empty() && !work.to_check.is_empty()).then(|| pace.next());
             if check_at.take_if(|at| work.is_check_urgent || *at <= now().time).is_some() {

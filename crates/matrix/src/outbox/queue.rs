@@ -8,7 +8,7 @@ use roomstate_federation::now;
 use roomstate_node::tables::{OWED_EVENTS, PASSED_BEFORE_A_WITHDRAWAL};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_protocol::Time;
-use roomstate_protocol::delivery::{Change, Finding, Mention, Owed, Sent};
+use roomstate_protocol::delivery::{Change, Finding, Hold, Mention, Owed, Sent};
 use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ pub(super) struct Work {
     pub is_check_urgent: bool,
     /// Whether one of our users is in the room. It is only looked up for a check.
     pub has_user: bool,
-    pub is_behind_gap: bool,
+    pub hold: Option<Hold>,
     /// The oldest event that it keeps dropping, and how often that was sent.
     pub dropped: Option<(EventId, u32)>,
     pub repeat_at: Option<Time>,
@@ -68,6 +68,8 @@ pub struct Debt {
     pub given_up: usize,
     /// Whether they wait for this server to cross a gap.
     pub behind_gap: bool,
+    /// Whether they wait for this server to have a user in the room.
+    pub needs_user: bool,
 }
 
 /// Stores the news, and looks at what comes next.
@@ -80,8 +82,10 @@ pub(super) fn work_for(
     with_lists(room, |lists, room| {
         lists.of(name).note_sent(&news.sent);
         lists.note_checked(room, name, &news.findings)?;
-        if lists.of(name).gap().iter().all(|id| room.has_state(id)) {
-            lists.of(name).note_gap(Vec::new());
+        if let Some(Hold::Gap(tips)) = lists.of(name).hold()
+            && tips.iter().all(|id| room.has_state(id))
+        {
+            lists.of(name).note_hold(None);
         }
         let (mut to_send, mut withheld) = (Vec::new(), Vec::new());
         let wanted = lists.of(name).wanted();
@@ -99,7 +103,7 @@ pub(super) fn work_for(
         lists.note_checked(room, name, &withheld)?;
         let (owed, context) = (lists.of(name), room.context.clone());
         if !withheld.is_empty() {
-            owed.note_gap(Vec::new());
+            owed.note_hold(None);
         }
         let to_check = owed.unchecked().into_iter().map(|it| describe(room, it));
         let to_check = to_check.collect::<Result<Vec<_>, _>>()?;
@@ -108,7 +112,7 @@ pub(super) fn work_for(
             has_user: !to_check.is_empty() && room.present().is_in_room(&context.settings.name)?,
             to_check,
             is_check_urgent: owed.is_check_urgent(),
-            is_behind_gap: !owed.gap().is_empty(),
+            hold: owed.hold().cloned(),
             dropped: owed.first_dropped().filter(|_| withheld.is_empty()),
             repeat_at: owed.next_repeat(),
             may_read_on: !is_at_end && owed.wanted() > 0 || !withheld.is_empty(),
@@ -143,6 +147,21 @@ fn describe(room: &mut LiveRoom, (id, mention): (EventId, Mention)) -> Result<Se
 
 fn is_own(room: &LiveRoom, position: Position) -> bool {
     server_of(room.sender_at(position)) == Some(&room.context.settings.name)
+}
+
+fn is_behind_gap(owed: &Owed) -> bool {
+    matches!(owed.hold(), Some(Hold::Gap(_)))
+}
+
+/// Whether a follower is owed an event that another server has handed to us, and may not send itself.
+pub(super) fn owes_taken(room: &mut LiveRoom, name: &ServerName) -> Result<bool, JobError> {
+    with_lists(room, |lists, room| {
+        let owed = Vec::from_iter(lists.of(name).open().filter_map(|id| room.position(&id)));
+        let roster = roster(room)?;
+        Ok(owed
+            .iter()
+            .any(|it| roster.taken.contains_key(it) || Some(*it) <= roster.last_forgotten))
+    })
 }
 
 /// Notes something about a follower's list that is not stored.
@@ -184,7 +203,8 @@ pub fn undelivered(room: &mut LiveRoom) -> Result<Vec<Debt>, JobError> {
             server: name.clone(),
             owed: it.open().len(),
             given_up: it.given_up().len(),
-            behind_gap: !it.gap().is_empty(),
+            behind_gap: is_behind_gap(it),
+            needs_user: it.hold() == Some(&Hold::NoUser),
         });
         let mut all = Vec::from_iter(all.filter(|it| it.owed + it.given_up > 0));
         all.sort_unstable_by(|one, other| one.server.cmp(&other.server));
@@ -219,7 +239,7 @@ pub(crate) fn senders_behind_gaps(room: &mut LiveRoom) -> Result<Vec<String>, Jo
             let own = owed.open().filter_map(|id| room.position(&id)).find(|it| is_own(room, *it));
             own.map(|it| room.sender_at(it).to_owned())
         };
-        let waiting = lists.by_follower.values().filter(|it| !it.gap().is_empty());
+        let waiting = lists.by_follower.values().filter(|it| is_behind_gap(it));
         Ok(Vec::from_iter(BTreeSet::from_iter(waiting.filter_map(own_sender))))
     })
 }

@@ -10,7 +10,9 @@
 /// What we know of a follower's forward extremities.
 #[derive(Clone, Debug)]
 pub enum Extremities {
-    /// It refuses to name them, or may have more than it names.
+    /// It names them to none of our users, and is owed events that we have taken from other servers.
+    Refused,
+    /// It does not name them otherwise, or may have more than it names.
     Unknown,
     /// Some have no state here, so nothing tells what a merge with them would do.
     Unresolved,
@@ -57,6 +59,8 @@ pub enum Verdict {
     Carry(u64),
     /// It waits until we have crossed the gap, and is never given up meanwhile.
     BehindGap,
+    /// It waits likewise, until we have a user in the room.
+    NeedsUser,
     /// It is only repeated, because its merge would undo an entry.
     WouldReset,
     /// It is only repeated, because a carrier would not help or cannot be judged.
@@ -66,6 +70,7 @@ pub enum Verdict {
 /// Judges the dropped event of this depth.
 pub fn judge(event_depth: u64, extremities: &Extremities) -> Verdict {
     match extremities {
+        Extremities::Refused => Verdict::NeedsUser,
         Extremities::Unknown => Verdict::Repeat,
         Extremities::Unresolved => Verdict::BehindGap,
         // A purge ends below the extremities, so this follower has another reason.
@@ -93,7 +98,7 @@ impl EntryChange {
 mod tests {
     use super::EntryChange::{Advanced, Reset, Won};
     use super::Strictness::{Ban, Plain, Restriction};
-    use super::Verdict::{BehindGap, Carry, Repeat, WouldReset};
+    use super::Verdict::{BehindGap, Carry, NeedsUser, Repeat, WouldReset};
     use super::*;
 
     #[test]
@@ -113,6 +118,7 @@ mod tests {
             ("too many changes", Extremities::Resolved { depth: 30, changes: None }, WouldReset),
             ("a follower that has not gone on", at(9, &[]), Repeat),
             ("a follower that names no extremities", Extremities::Unknown, Repeat),
+            ("a witness without a user", Extremities::Refused, NeedsUser),
             ("a gap", Extremities::Unresolved, BehindGap),
         ] {
             assert_eq!(judge(10, &extremities), expected, "{story}");

@@ -10,5 +10,5 @@ mod owed;
 mod pace;
 
 pub use self::inquiry::{Answer, Finding, Inquiry, Mention, Question, Sent};
-pub use self::owed::{Change, Owed};
+pub use self::owed::{Change, Hold, Owed};
 pub use self::pace::Pace;

@@ -28,10 +28,18 @@ pub struct Owed {
     given_up: VecDeque<EventId>,
     /// Whether the last check found an event lacking.
     is_beside_hole: bool,
-    /// The follower's forward extremities that have no state here, if that holds up an event which it drops.
-    gap: Vec<EventId>,
+    hold: Option<Hold>,
     /// The newest carriers, each with its parent.
     carriers: VecDeque<(EventId, EventId)>,
+}
+
+/// Why no carrier can be judged for an event that a follower drops. The operator can end that, so nothing is given up meanwhile.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Hold {
+    /// These of the follower's forward extremities have no state here.
+    Gap(Vec<EventId>),
+    /// It names them only to a server with a user in the room, and knows none of ours.
+    NoUser,
 }
 
 struct Entry {
@@ -173,7 +181,7 @@ impl Owed {
             if finding == Finding::InTimeline || finding != Finding::Lacking && !may_be_outlier {
                 self.entries.remove(index);
                 changes.push(Change::Removed(id));
-            } else if sendings >= MAX_SENDINGS && (self.gap.is_empty() || !may_wait()) {
+            } else if sendings >= MAX_SENDINGS && (self.hold.is_none() || !may_wait()) {
                 self.entries.remove(index);
                 self.given_up.push_back(id);
                 changes.push(Change::GivenUp(id));
@@ -184,22 +192,22 @@ impl Owed {
         }
         self.is_beside_hole = has_hole;
         if !self.entries.iter().any(|it| it.is_lacking) {
-            self.gap.clear();
+            self.hold = None;
         }
         let excess = self.given_up.len().saturating_sub(MAX_GIVEN_UP);
         changes.extend(self.given_up.drain(..excess).map(Change::Removed));
         changes
     }
 
-    /// The follower's forward extremities that lie beyond a gap, while its events wait for that to be crossed.
-    pub fn gap(&self) -> &[EventId] {
-        &self.gap
+    /// What its events wait for.
+    pub fn hold(&self) -> Option<&Hold> {
+        self.hold.as_ref()
     }
 
-    /// Notes those extremities, or that there are none. The tries behind a gap do not count, so once it is
-    /// gone, all is repeated at once.
-    pub fn note_gap(&mut self, extremities: Vec<EventId>) {
-        if !std::mem::replace(&mut self.gap, extremities).is_empty() && self.gap.is_empty() {
+    /// Notes that, or that they wait for nothing. The tries during a hold do not count, so once it has
+    /// ended, all is repeated at once.
+    pub fn note_hold(&mut self, hold: Option<Hold>) {
+        if std::mem::replace(&mut self.hold, hold).is_some() && self.hold.is_none() {
             for entry in &mut self.entries {
                 entry.sendings = entry.sendings.min(SENDINGS_BESIDE_A_HOLE);
                 if let Phase::RepeatAt(_) = entry.phase {
@@ -306,14 +314,18 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_given_up_behind_a_gap_and_all_is_tried_anew_once_it_is_crossed() {
+    fn nothing_is_given_up_during_a_hold_and_all_is_tried_anew_after_it() {
+        [Hold::Gap(vec![id(99)]), Hold::NoUser].into_iter().for_each(check_hold);
+    }
+
+    fn check_hold(hold: Hold) {
         let mut owed = owing(3);
         let now = repeat(&mut owed, Time::ZERO, SENDINGS_BESIDE_A_HOLE, Finding::Lacking);
-        owed.note_gap(vec![id(99)]);
+        owed.note_hold(Some(hold));
         repeat(&mut owed, now, 3 * MAX_SENDINGS, Finding::Lacking);
         assert_eq!((owed.due(now), owed.open().len()), (vec![], 3));
 
-        owed.note_gap(Vec::new());
+        owed.note_hold(None);
         assert_eq!(owed.due(now).len(), 3);
         let now = repeat(&mut owed, now, MAX_SENDINGS / 2, Finding::Lacking);
         assert_eq!((owed.open().len(), owed.first_dropped().map(|it| it.0)), (3, Some(id(0))));
@@ -330,7 +342,7 @@ mod tests {
             owed.add(EventId::from_bytes(bytes), false);
         }
         owed.entries.iter_mut().for_each(|it| it.sendings = MAX_SENDINGS);
-        owed.note_gap(vec![id(99)]);
+        owed.note_hold(Some(Hold::Gap(vec![id(99)])));
         repeat(&mut owed, Time::ZERO, 1, Finding::Lacking);
         assert_eq!((owed.open().next(), owed.wanted()), (Some(id(0)), MAX_UNDER_WAY));
     }
