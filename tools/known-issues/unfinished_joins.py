@@ -39,7 +39,8 @@ def lose_before_the_history(shut_out, join_rule="public", contact_vanishes=False
         front.failed |= PULLING
         last = moderator.say(room) if CONTROL else shut_out(moderator, room, newcomer)
         parent = contact.say(room)
-        require((join := newcomer.join(room, [contact, *[moderator] * contact_vanishes])).reached("verified"), f"the join: {join}")
+        join = newcomer.join(room, [contact, *[moderator] * contact_vanishes], hangs_up=True)
+        require(join.reached("verified"), f"the join: {join}")
         links.heal(), links.separate([moderator], [newcomer])
         require_alike([contact, moderator], room, last, 60)
         if contact_vanishes:
