@@ -1,6 +1,7 @@
 //! Real `roomstate serve` processes, and rooms to feed them.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::sync::LazyLock;
@@ -205,6 +206,13 @@ impl Node {
         self.try_request("POST", path, &[], body).unwrap()
     }
 
+    /// The status code and the first line of an answer.
+    pub fn post_and_hang_up(&self, path: &str, body: &str) -> (u16, Value) {
+        let mut response = agent().post(format!("http://{}{path}", self.api)).send(body).unwrap();
+        let line = BufReader::new(response.body_mut().as_reader()).lines().next().unwrap().unwrap();
+        (response.status().as_u16(), serde_json::from_str(&line).unwrap())
+    }
+
     pub fn try_save<'a>(&self, events: impl IntoIterator<Item = &'a Pdu>) -> Option<Reply> {
         self.try_request("POST", "/_roomstate/v1/events", &[], &lines(events))
     }
@@ -276,6 +284,11 @@ impl Reply {
     }
 }
 
+fn agent() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    config.timeout_global(Some(LONGEST_WAIT)).build().new_agent()
+}
+
 pub fn try_request(
     address: &str,
     method: &str,
@@ -283,15 +296,13 @@ pub fn try_request(
     headers: &[(&str, &str)],
     body: &str,
 ) -> Option<Reply> {
-    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-    let agent = config.timeout_global(Some(LONGEST_WAIT)).build().new_agent();
     let mut request =
         ureq::http::Request::builder().method(method).uri(format!("http://{address}{path}"));
     for (name, value) in headers {
         request = request.header(*name, *value);
     }
     let start = Instant::now();
-    let mut response = agent.run(request.body(body).unwrap()).ok()?;
+    let mut response = agent().run(request.body(body).unwrap()).ok()?;
     let bytes = response.body_mut().with_config().read_to_vec().ok()?;
     assert!(patience::lasts(start), "{method} {path} was not answered in time");
     let json = serde_json::from_slice(&bytes).unwrap_or_default();

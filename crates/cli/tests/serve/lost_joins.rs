@@ -340,6 +340,6 @@ fn a_join_whose_holder_is_silent_and_that_the_others_refuse_says_so_during_the_f
     other.on("make_join", |_| pending());
     other.on("join", async |_| MatrixError::forbidden("closed").into_response());
     let node = cast.newcomer(&[], 0);
-    cast.join(&node, &[&holder.name, &other.name], "verified");
+    cast.begin_join(&node, &[&holder.name, &other.name]);
     eventually(|| is_refused_by(&node, &cast.room.manifest.room_id, &other.name));
 }

@@ -184,7 +184,7 @@ fn a_join_whose_history_only_a_lost_contact_has_is_withdrawn_and_made_again_thro
     ["chunk", "packed"].into_iter().for_each(|endpoint| lost.on(endpoint, async |_| not_now()));
     other.on("make_join", |_| pending());
     let (node, via) = (cast.newcomer(&[], 0), [&lost.name, &other.name]);
-    let first = cast.join(&node, &via, "verified");
+    let first = cast.begin_join(&node, &via);
     eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
 
     other.script.start_over();
@@ -339,7 +339,7 @@ fn a_member_has_left_if_its_leave_wins_a_merge_with_a_second_join() {
 fn amid_the_fetch(cast: &Cast) -> (Node, Value) {
     let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
     ["log", "packed"].into_iter().for_each(|endpoint| contact.on(endpoint, async |_| not_now()));
-    let status = cast.join(&node, &[&contact.name], "verified");
+    let status = cast.begin_join(&node, &[&contact.name]);
     (node, status)
 }
 
@@ -409,9 +409,10 @@ fn ask_again(cast: &Cast, node: &Node) -> Reply {
 fn a_user_who_is_removed_during_the_fetch_is_not_told_verified_for_the_old_join() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (node, first) = amid_the_fetch(&cast);
-    assert_eq!(last_status(&ask_again(&cast, &node))["event_id"], first["event_id"]);
+    let join_again = || cast.begin_join(&node, &[&cast.rogues[0].name])["event_id"].take();
+    assert_eq!(join_again(), first["event_id"]);
     remove(&cast, &first, "leave");
-    assert_ne!(last_status(&ask_again(&cast, &node))["event_id"], first["event_id"]);
+    assert_ne!(join_again(), first["event_id"]);
     remove(&cast, &first, "ban");
     ask_again(&cast, &node).assert_error(403, "M_FORBIDDEN");
 }
@@ -473,7 +474,7 @@ fn a_join_whose_only_holder_lets_its_history_trickle_is_withdrawn() {
     other.on("make_join", |_| pending());
     other.on("heads", async |_| not_now());
     let node = cast.newcomer(&[], 0);
-    cast.join(&node, &[&slow.name, &other.name], "verified");
+    cast.begin_join(&node, &[&slow.name, &other.name]);
     eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
 }
 
@@ -487,7 +488,7 @@ fn a_join_that_was_given_up_as_lost_holds_again_if_its_history_comes_after_a_res
     other.on("make_join", |_| pending());
     other.on("heads", async |_| not_now());
     let mut node = cast.newcomer(&[], 0);
-    cast.join(&node, &[&busy.name, &other.name], "verified");
+    cast.begin_join(&node, &[&busy.name, &other.name]);
     eventually(|| node.get(&cast.path("join")).json["withdrawn"] == "lost");
 
     node.kill();

@@ -172,7 +172,7 @@ fn the_link_in_a_join_on_history_asks_for_patience_until_the_room_is_here() {
     let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
     contact.on("chunk", async |_| not_now());
     contact.on("packed", async |_| not_now());
-    let status = cast.join(&node, &[&contact.name], "verified");
+    let status = cast.begin_join(&node, &[&contact.name]);
     let link = status["history"].as_str().unwrap();
     node.get(link).assert_error(503, "M_UNKNOWN");
     contact.script.start_over();

@@ -594,7 +594,7 @@ fn a_server_that_lacks_the_history_takes_no_join_from_one_that_may_be_banned() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (contact, newcomer) = (&cast.rogues[0], cast.newcomer(&[], 0));
     contact.on("packed", async |_| not_now());
-    cast.join(&newcomer, &[&contact.name], "verified");
+    cast.begin_join(&newcomer, &[&contact.name]);
     eventually(|| !contact.script.asked("packed").is_empty());
     let server = Stranger::serving(Router::new());
     let user = format!("@banned:{}", server.name);
@@ -627,7 +627,7 @@ fn a_server_that_lacks_the_history_keeps_no_message_of_a_stranger() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let (contact, newcomer) = (&cast.rogues[0], cast.newcomer(&[], 0));
     contact.on("packed", async |_| not_now());
-    cast.join(&newcomer, &[&contact.name], "verified");
+    cast.begin_join(&newcomer, &[&contact.name]);
     eventually(|| !contact.script.asked("packed").is_empty());
     let stranger = Attacker::new(&cast.room.manifest.room_id);
     let message = stranger.sign(stranger.draft(&[cast.lie_at()], &[cast.lie_at()], 0));
@@ -653,7 +653,7 @@ fn part_of_a_history_that_has_our_join_makes_no_server_in_it_a_source() {
     let user = format!("@banned:{}", server.name);
     let join = server.make_join(&at_contact, &cast.room.manifest.room_id, &user).unwrap();
     server.send_join(&at_contact, &join, true).unwrap();
-    cast.join(&newcomer, &[&contact.name], "verified");
+    cast.begin_join(&newcomer, &[&contact.name]);
     let (room, unknown) = (escape(&cast.room.manifest.room_id), EventId::from_bytes([7; 32]));
     let news = format!("/_roomstate/v1/rooms/{room}/heads?newest={unknown}");
     eventually(|| server.get(&newcomer, &news).is_ok());
