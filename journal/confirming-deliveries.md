@@ -45,3 +45,9 @@ One answer of `timestamp_to_event` also covers a whole hole, since the follower 
 Synapse sends one transaction for each message of a slow conversation, and confirms nothing. After a burst of eight, our inquiries are two seconds apart, unless 25 events await one or
 a request waits for the queue. By calculation that adds a tenth at ten messages a second, and doubles the requests at one message in two seconds. A longer `outbox_inquiries` lowers that,
 and finds a dropped event later. It has not been tuned.
+
+## A fresh witness sent Synapse its own history
+
+A newcomer's first message took up to 10 seconds to reach Synapse just after its witnesses had got in. They owed it 50 old joins each, which they had just fetched from it.
+Synapse's talk had made it a follower during the join, with a place 1,024 events back. The end of the join then widened its share to all servers' events, and kept that place.
+The wider share now begins at our join. It was a race, so `large_old_rooms.py` catches it only in some runs.

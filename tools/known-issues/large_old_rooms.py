@@ -6,10 +6,19 @@ import itertools
 import time
 
 from lib.clients import MEMBER, Person, homeserver
-from lib.federation import Server, escape, in_room
+from lib.federation import API, Server, escape, in_room
 from lib.gaps import Home, await_event, await_state, entries, unreachable
 from lib.hostile import Hostile, event_id, now_ms
-from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
+from lib.scenarios import (
+    CONTROL,
+    Background,
+    must_hold,
+    require,
+    run,
+    set_up,
+    throughout,
+    within,
+)
 
 LEVELS, TROLL = "m.room.power_levels", "@troll:example.org"
 SERVERS, VANISHED, USERS_EACH = 30, 10, 100
@@ -110,7 +119,15 @@ def get_ready(server, home, room, talk):
     is_in = within(PATIENCE_S, lambda: join_status(server, room).get("stage") == "resident")
     require(is_in, f"after {PATIENCE_S} s the join of {server} says {str(join_status(server, room))[:300]}")
     await_state(server, room, talk.said[-1])
-    return time.monotonic() - began
+    seconds = time.monotonic() - began
+    throughout(1, lambda: require_no_old_events_owed(server, home))
+    return seconds
+
+
+def require_no_old_events_owed(server, home):
+    """Synapse must not be sent the history that it has just given, since a newcomer's first message would wait behind that."""
+    debts = (server.ok("the status", f"{API}/status").json["rooms"][0]["detail"] or {}).get("undelivered") or []
+    require(all(it["owed"] < 10 for it in debts if it["server"] == home.name), f"{server} owes {debts[:3]}")
 
 
 def require_synapse_s_state(server, home, room):

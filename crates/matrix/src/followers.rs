@@ -89,7 +89,13 @@ pub(crate) async fn become_gateway(
             let theirs = room.position(&join).filter(is_theirs);
             let before = theirs.map(|at| room.id_at(last_known_at(room, at).min(at)));
             let share = Share::Everything;
-            let place = known.unwrap_or(Follower::new(share, before.unwrap_or(join)));
+            let place = match (known, room.position(&join)) {
+                // It has given us what lies before our join, so the wider share begins there.
+                (Some(known), Some(at)) if theirs.is_none() => {
+                    outbox::queue::moved_towards(room, &follower, known, at)?
+                }
+                _ => known.unwrap_or(Follower::new(share, before.unwrap_or(join))),
+            };
             store_follower(room, &follower, Follower { share, ..place })?;
         }
         Ok(vec![follower])

@@ -292,6 +292,23 @@ pub(crate) fn unconfirmed_entries(
     Ok(seen.intersection(&unconfirmed).copied().filter(|&it| room.key_at(it).is_some()).collect())
 }
 
+/// A follower with its place moved up to just before `limit`, but past no event that is due to it.
+pub(crate) fn moved_towards(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    mut follower: Follower,
+    limit: Position,
+) -> Result<Follower, JobError> {
+    let start = first_unread(room, follower);
+    for position in start.until(limit.max(start)) {
+        if is_to_be_sent(room, name, follower, position)? {
+            break;
+        }
+        follower.after = room.id_at(position);
+    }
+    Ok(follower)
+}
+
 /// Makes each queue independent of the order of the events that a withdrawal is about to move.
 pub fn prepare_for_withdrawal(room: &mut LiveRoom) -> Result<(), JobError> {
     let (Some(first), followers) = (room.first_assumed(), roster(room)?.followers.clone()) else {
