@@ -243,6 +243,22 @@ def source_that_lacks_a_stranger_s_entries_causes_no_merge():
     require(ban in offer.cross().values(), "the ban is lifted")
 
 
+@must_hold
+def invite_under_earlier_levels_causes_no_merge():
+    """Within the gap, a server that lags invites somebody under the power levels before the last, which both allow it. The moderator
+    bans a troll and is demoted, so a merge would lift that ban. In the control the invite cites the last ones."""
+    offer = Offer()
+    moderator, earlier = offer.third, offer.auth_of(offer.third.user)
+    with set_up():
+        users = {offer.source.user: 100, moderator.user: 50, "@helper:example.org": 1}
+        offer.state[LEVELS, ""] = offer.server.send(offer.room, LEVELS, {"users": users}, state_key="")
+    offer.auth, auth = offer.auth_of(offer.source.user), offer.auth_of(moderator.user)
+    invite = offer.add(moderator, MEMBER, f"@friend:{moderator.name}", {"membership": "invite"}, auth if CONTROL else earlier)
+    ban = offer.add(moderator, MEMBER, TROLL, {"membership": "ban"}, auth)
+    offer.add(offer.source, LEVELS, "", {"users": {offer.source.user: 100}}, offer.auth)
+    require({invite, ban} <= set(offer.cross().values()), "the ban is lifted, or the invite is lost")
+
+
 @stated_limit
 def source_forges_no_leave_of_a_third_server_s_user():
     """The source signs the moderator's own leave. It is believed about such entries, since small servers lose their keys. In the control the state is true."""
@@ -354,6 +370,6 @@ run([source_forges_nothing_while_the_room_catches_up,
      source_gains_no_power_by_citing_no_power_levels, source_puts_no_older_topic_back, source_forges_no_ban_under_a_key_that_it_has_made_up,
      ban_under_a_new_key_of_a_silent_server_is_not_lifted, entries_under_a_withheld_key_stop_no_crossing,
      ban_by_a_server_that_has_lost_its_key_survives_a_crossing, edit_of_redacted_levels_survives_a_crossing,
-     source_that_lacks_a_stranger_s_entries_causes_no_merge,
+     source_that_lacks_a_stranger_s_entries_causes_no_merge, invite_under_earlier_levels_causes_no_merge,
      source_forges_no_leave_of_a_third_server_s_user, plain_member_chooses_no_state,
      ban_by_a_server_that_is_down_survives_a_crossing, plain_member_misleads_no_source_into_a_removal, endless_gaps_silence_nobody], seconds=240)

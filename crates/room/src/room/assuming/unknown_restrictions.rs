@@ -23,7 +23,8 @@ impl<L: Log> Room<L> {
 
     /// Whether `assumed` differs from the state after `head` in a way that no later events explain. It has dropped
     /// an entry that a user of the `own` server has sent, or put an older one in its place, or somebody has acted
-    /// in it under other power levels. Only a merge can tell whether that was state resolution or a lie.
+    /// in it under other power levels, in a way that ours forbid. Only a merge can tell whether that was state
+    /// resolution or a lie.
     ///
     /// Other servers' entries do not count. An honest Synapse lacks those whose keys were lost before it came, and
     /// a needless merge can lift a ban.
@@ -35,7 +36,10 @@ impl<L: Log> Room<L> {
             let cited = cited(history, entry, Key::POWER_LEVELS);
             history.is_outlier(entry)
                 && history.sender_at(entry) != key
-                && levels.is_some_and(|it| !may_follow(history, Key::POWER_LEVELS, cited, it))
+                && levels.is_some_and(|it| {
+                    !may_follow(history, Key::POWER_LEVELS, cited, it)
+                        && !self.passes_with(Position::of(entry), Position::of(it))
+                })
         };
         history.visit_differing_entries(states, |key, [ours, theirs]| {
             let is_own = ours.is_some_and(|it| is_user_of(own, self.sender_at(Position::of(it))));
