@@ -45,3 +45,46 @@ The design had been checked by a looser model, in which a vote could be absent a
 - **Beyond a gap, the earlier model missed an event without `limited` in 39 of 10,000 runs.** A crossing stands on all that its witness held before, which may include a message that the source lacked. When later heads cite that message, the witness takes it for old.
   Now it says that it cannot tell, whenever the heads cite an event to which the base leads only across a gap.
 - **That had first been a level, between `safe` and `whole`.** A witness at a lower level then had no way to say it, and seed 19,277 missed an event. It is now a flag, `is_crossed`, and an event that is old only by such witnesses' word gives `limited`.
+
+## The witness
+
+`room::moves` finds what a list should have, and `node/src/feed/marks.rs` answers `POST marks` with it. This is for rooms with their whole history: heads that rest on an assumption are refused, and such a base is `Unknown`.
+
+**One walk serves all bases.** Each event gets a bit for each base and one for the heads, and the walk stops where no event is left that only some lead to. For a listed event below that point, the cache behind `ancestry` tells whether all lead to it or none.
+
+**The search runs no judge.** The exact way is to judge each searched event under both states. That reads up to 131,072 events from the disk for each base, and is still not enough: the judge counts a kick that has lost, so it can
+change its mind while the state stays the same. The search instead takes the memberships and rules that the move brings or takes away, finds the events beside them, and keeps those that a state forbids.
+That is all in memory, and it may ask for too much, which only makes a list longer. Each redaction beside such an event counts.
+
+| Random rooms | Rooms | Overtaken | Freed | Missed | Asked for beyond those |
+|---|---|---|---|---|---|
+| Hostile | 5,000 | 109,174 | 17,431 | 0 | 41,181 |
+| Partitions | 150 | 16,257 | 1,344 | 0 | 1,167 |
+| With a kick, ban or mute in every few events | 5,000 | 658,079 | 93,521 | 0 | 681,181 |
+
+Each room has six moves with up to 32 bases, held against a plain walk and a plain judge. The last column includes the redactions, and the kicks that have lost, of which that judge knows nothing. The test repeats a 25th of these.
+It found three faults in the first draft.
+
+- **A cause can hide its own ancestors by losing.** When a rejoin or an unmute loses, the older kick or mute is in force again, and hides messages that the lost event descended from.
+- **A state can have an entry that its heads do not lead to,** through `auth_events`. Such an entry passed for added when it had in fact lost, and so freed nothing.
+- **A shared limit on the work could run out within the first base,** which would have left a single member `Unknown` for good. The first base now always gets its turn.
+
+**The newest 256 go by `origin_server_ts` and ID,** since witnesses have their events in different orders, and one list must satisfy them all. A sender can choose which of its overtaken messages are left to the pages.
+
+**Too much work makes a base far, and not unknown,** if that base alone causes it. A member can go on from `far`, at the price of a new timeline. So banning more than 8,192 recent senders in one move empties the timelines of the members that make that move.
+
+**The judgement is that of `shown`,** whose code both endpoints call. The timeline's own judge works only at the present, and notes what it hides. `Wait` comes from the present: it needs an entry there that forbids the event and that the heads do not lead to.
+That includes the sender's own leave, and a demotion that only lessens a redaction's reach, since an erasure cannot be undone. A loose message that rests on an unmerged rejoin is `Hidden` until a move adds it.
+The list is judged in jobs of 128 events, behind joins.
+
+**Times** for the walk, the search and the levels, without the states and the judge. The room is Harbor at a tenth of its size, with 221,542 events. The build is the tests', and the 32 cores had a load of 30 to 100, so these are upper bounds.
+
+| Question | Runs | First draft, median | Now, median | Now, worst |
+|---|---|---|---|---|
+| A round with 32 bases, the oldest 96 events back | 300 | 56 ms | 3.1 ms | 49 ms |
+| The heal and more: 11,077 events | 10 | 64 ms | 25 ms | 27 ms |
+| A member 72,000 events behind | 20 | 204 ms | 174 ms | 216 ms |
+| A far base, at the room's start | 10 | 9 ms | 6 ms | 6 ms |
+
+The first draft grouped all searched events by sender whenever a move had a leave or a ban, and in a large room nearly every round has one. Now it collects only the events of the users concerned.
+A long move still takes one pass for each 64 causes, in one job, and nothing is cached between questions. That is where to look if witnesses are slow after a heal.

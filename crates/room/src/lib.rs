@@ -26,6 +26,7 @@ pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
 pub use room::copying::PackedEvent;
 pub use room::evasion::MAX_EARLIER_LEVELS;
+pub use room::moves;
 pub use room::proving::{
     BegunChunk, Budget, ChunkDraft, Dispute, HistoryProver, Move, PackedChunk,
 };

@@ -89,6 +89,11 @@ impl Names {
         (self.symbols.entries.get(event_type.0).1, state_key)
     }
 
+    /// The text of `symbol`, which must have come from this interner.
+    pub(crate) fn text(&self, symbol: Symbol) -> &str {
+        self.symbols.entries.get(symbol.0).1
+    }
+
     /// How many keys there are.
     #[expect(clippy::len_without_is_empty, reason = "the constant keys are always there")]
     pub fn len(&self) -> usize {

@@ -122,6 +122,7 @@ impl Server {
         let feeds = Feeds::new(
             rooms.clone(),
             client.clone(),
+            witness.clone(),
             witness_client.clone(),
             replicas.clone(),
             sync.clone(),

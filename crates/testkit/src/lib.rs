@@ -2,6 +2,7 @@
 //!
 //! - Rooms: [`generate`] makes large ones, [`hostile`] and [`partition`] make small ones that try
 //!   every rule and merge, and [`script`] writes one by hand. A [`line`](mod@line) has gaps.
+//!   [`moderation`] adds bans, and messages that evade them, to any room.
 //! - Right answers: [`reference`](mod@reference) is a plain resolver, and [`compare`] holds a room against it.
 //! - Certificates: [`fixture`] makes honest ones, and [`liar`] and [`tamper`] make false ones.
 
@@ -13,6 +14,7 @@ pub mod graph;
 pub mod hostile;
 pub mod liar;
 pub mod line;
+pub mod moderation;
 pub mod partition;
 pub mod reference;
 pub mod script;

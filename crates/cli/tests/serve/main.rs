@@ -38,6 +38,7 @@ mod keeping;
 mod leaving;
 mod lost_joins;
 mod maintaining;
+mod marks;
 mod matrix_queries;
 mod matrix_servers;
 mod member_gaps;

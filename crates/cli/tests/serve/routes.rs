@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use axum::Router;
+use roomstate_certificate::marks::{Question, Span};
 use roomstate_certificate::{Claim, Hash, Link, Statement};
 use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{ClientError, Request, escape};
@@ -73,6 +74,8 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
     let feed = json!({"join": create, "held": [create], "witnesses": [], "threshold": 1});
     let (ids, at_last) =
         ([*message.as_bytes(), *last.as_bytes()].concat(), format!("?event_id={last}"));
+    let (bases, events) = (vec![vec![*create]], Vec::new());
+    let marks = Question { create: *create, heads: vec![last], bases, span: Span::ALL, events };
     let in_room = [
         ("heads", get(""), Room),
         ("heads", get("?as_removed=true"), Readers),
@@ -95,6 +98,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("place", Post(json!({"join": last})), Readers),
         ("ancestry", Post(json!({"events": [message], "of": [last]})), Readers),
         ("shown", Post(json!({"events": [message], "heads": [last]})), Readers),
+        ("marks", PostBytes(marks.to_bytes()), Readers),
         ("kicks", Post(json!([message])), Room),
         ("redaction", Post(json!(message)), Room),
         ("redacted", Post(json!({"heads": [last]})), Room),
@@ -311,6 +315,7 @@ fn no_route_gives_content_or_denies_anything_while_a_loss_is_open() {
             match member.server.fetch(request(&scene, &member, &subject, &route, method)) {
                 // Chunks are compressed.
                 Ok(bytes) => {
+                    assert!(!route.ends_with("/marks"), "a witness that is behind has signed");
                     assert!(!shows(&bytes, b"secret") && !route.ends_with("/packed"), "{route}")
                 }
                 Err(ClientError::Refused(error)) => {

@@ -1,6 +1,8 @@
 //! What a resident does for members: it feeds them, proves what they ask for, and takes their
 //! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
+mod judgements;
+mod marks;
 mod packing;
 mod policy;
 mod publishing;
@@ -28,7 +30,7 @@ use crate::recent_failures::RecentFailures;
 use crate::replicas::Replicas;
 use crate::rooms::Rooms;
 use crate::sync::Syncing;
-use crate::witness::WitnessClient;
+use crate::witness::{Witness, WitnessClient};
 use crate::{JobError, RoomHandle};
 
 /// How many other residents a member is referred to.
@@ -39,6 +41,7 @@ const REFERRALS: usize = 8;
 pub struct Feeds {
     rooms: Rooms,
     client: Client,
+    witness: Witness,
     witnesses: WitnessClient,
     replicas: Replicas,
     syncs: Syncing,
@@ -56,6 +59,7 @@ impl Feeds {
     pub fn new(
         rooms: Rooms,
         client: Client,
+        witness: Witness,
         witnesses: WitnessClient,
         replicas: Replicas,
         syncs: Syncing,
@@ -65,6 +69,7 @@ impl Feeds {
         Self {
             rooms,
             client,
+            witness,
             witnesses,
             replicas,
             syncs,
@@ -88,6 +93,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/history", post(requests::history))
             .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))
             .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
+            .route("/_roomstate/v1/rooms/{room_id}/marks", post(marks::marks))
             .route("/_roomstate/v1/rooms/{room_id}/kicks", post(requests::kicks))
             .route("/_roomstate/v1/rooms/{room_id}/redaction", post(redactions::redaction))
             .route("/_roomstate/v1/rooms/{room_id}/redacted", post(redactions::redacted))

@@ -23,11 +23,21 @@ pub(super) fn judge(
     room.require_merged(&heads, asker)?;
     let state = room.state_after(&heads)?;
     let messages = events.iter().map(|id| room.held(id)).collect::<Result<Vec<_>, _>>()?;
+    judge_under(room, state, &messages)
+}
+
+/// What a state makes of each of some accepted messages.
+pub(super) fn judge_under(
+    room: &mut LiveRoom,
+    state: StateId,
+    messages: &[Pdu],
+) -> Result<Vec<Shown>, JobError> {
+    let events = &Vec::from_iter(messages.iter().map(Pdu::id));
     let create = &room.event_at(Position::FIRST)?;
     let levels = room.get(state, POWER_LEVELS, "").map(|id| room.held(&id)).transpose()?;
     let levels_id = levels.as_ref().map(Pdu::id);
 
-    let removed = sent_after_removal(room, state, &messages)?;
+    let removed = sent_after_removal(room, state, messages)?;
     let before_levels = before_first_loss(room, events, levels_id)?;
     let redactions = messages.iter().filter(|it| is_redaction(it) && !removed.contains(&it.id()));
     let redactions = redactions.filter_map(|it| room.position(&it.id())).collect();

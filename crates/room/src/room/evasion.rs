@@ -153,21 +153,29 @@ impl<L: Log> Room<L> {
             let bit_of = |tip: &Position| tips.binary_search(tip).map_or(0, |bit| 1_u64 << bit);
             let asked = || open().filter(|(_, [_, newer])| bit_of(newer) != 0);
             let first = asked().map(|(_, [older, _])| *older).min().unwrap_or(tips[0]);
-            let end = tips[tips.len() - 1] + 1;
-            // For each event from the first on, a bit for each tip that it leads to.
-            let mut bits = vec![0; end - first];
-            tips.iter().for_each(|tip| bits[*tip - first] = bit_of(tip));
-            for event in first.until(end).rev() {
-                let own = bits[event - first];
-                for parent in self.prev_events_at(event).filter(|&it| own != 0 && it >= first) {
-                    bits[parent - first] |= own;
-                }
-            }
+            let bits = self.led_to_by(tips, first);
             for (index, [older, newer]) in asked() {
                 answers[index] = bits[*older - first] & bit_of(newer) != 0;
             }
         }
         answers
+    }
+
+    /// For each event from `first` to the last of up to 64 `tips`, which are in order, a bit for each tip that is
+    /// that event or descends from it.
+    pub(super) fn led_to_by(&self, tips: &[Position], first: Position) -> Vec<u64> {
+        let end = tips.last().map_or(first, |&last| first.max(last + 1));
+        let mut bits = vec![0; end - first];
+        for (bit, &tip) in tips.iter().enumerate().filter(|it| *it.1 >= first) {
+            bits[tip - first] = 1 << bit;
+        }
+        for event in first.until(end).rev() {
+            let own = bits[event - first];
+            for parent in self.prev_events_at(event).filter(|&it| own != 0 && it >= first) {
+                bits[parent - first] |= own;
+            }
+        }
+        bits
     }
 }
 

@@ -7,6 +7,7 @@ mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;
 mod members;
+pub mod moves;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;

@@ -68,6 +68,11 @@ impl AuthFields {
         self.facts().key
     }
 
+    /// The event's type. The `names` are those with which it was read.
+    pub fn event_type<'a>(&self, names: &'a Names) -> &'a str {
+        names.text(self.facts().event_type)
+    }
+
     /// Who sent the event.
     #[inline]
     pub fn sender(&self) -> Key {

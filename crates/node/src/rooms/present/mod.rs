@@ -10,6 +10,7 @@ mod condition;
 mod draft;
 mod dummy;
 mod evasion;
+mod forbidding;
 mod graph;
 mod late_removals;
 mod leaves;
