@@ -124,3 +124,19 @@ fn newcomers_with_one_short_list_wait_for_its_quorum_and_count_in_the_headline()
     assert_eq!((code, &strict["headline"]["share"]), (Some(0), &json!(0.0)));
     assert_eq!(strict["headline"]["newcomers"], headline["newcomers"]);
 }
+
+#[test]
+fn bans_and_redactions_hold_in_a_storm_and_its_report_notices_if_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (code, summary) = storm(&format!("{SMALL} --spammers 4 --patience 240 --out out"), folder);
+    assert_eq!(code, Some(0), "{summary}");
+    let count = |field: &str| summary["moderation"][field].as_u64().unwrap();
+    // Nine residents are honest. Members must have been searched too, and not blindly.
+    assert!(count("audited") >= count("with_kept_words") && count("with_kept_words") > 9);
+
+    let faulty = |it: &mut Value| set(it, "/audit/faults", json!(["it shows spam"]));
+    assert_eq!(report_spoilt(folder, faulty)["moderation"]["faulty"], 1);
+    let vanished = |it: &mut Value| set(it, "/spam/3", json!(format!("${}", "A".repeat(43))));
+    assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use roomstate_event::Pdu;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -42,7 +43,17 @@ impl Api {
     }
 
     pub async fn import(&self, lines: String) -> Result<()> {
-        let reply = self.open("/_roomstate/v1/import", Some(lines)).await?;
+        self.post_events("/_roomstate/v1/import", lines).await
+    }
+
+    /// Gives it events as another homeserver would.
+    pub async fn save(&self, events: &[&Pdu]) -> Result<()> {
+        let lines = events.iter().map(|event| event.to_json() + "\n").collect();
+        self.post_events("/_roomstate/v1/events", lines).await
+    }
+
+    async fn post_events(&self, path: &str, lines: String) -> Result<()> {
+        let reply = self.open(path, Some(lines)).await?;
         let outcome: Value = serde_json::from_slice(&reply.bytes().await?)?;
         match outcome["refused"].get(0) {
             Some(refusal) => bail!("an event was refused: {refusal}"),

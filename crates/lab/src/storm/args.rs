@@ -13,6 +13,7 @@ use roomstate_testkit::generate::parse_scale;
 use super::defaults::{LoneNotary, unconfigure};
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use super::lists::{Lists, Quorum};
+use super::moderator::add_spammers;
 use super::records::{Goals, Script, place_of};
 use crate::loopback::roomstate_binary;
 
@@ -36,7 +37,7 @@ pub struct Args {
     /// Replay this schedule instead of drawing one.
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "residents", "newcomers", "duration", "users_per_hour", "without", "calm",
-        "one_default_in", "lone_notary", "lists"
+        "one_default_in", "lone_notary", "lists", "spammers"
     ])]
     schedule: Option<PathBuf>,
     /// The build of the server to measure [default: the one beside this program].
@@ -68,6 +69,9 @@ pub struct Args {
     /// The threshold and length of those lists [default: 3-of-9 if blind, 3-of-5 if shared].
     #[arg(long, value_name = "K-of-N", requires = "lists")]
     quorum: Option<Quorum>,
+    /// So many spammers come during the storm. A moderator bans each, and redacts its words.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    spammers: u16,
     /// The headline is the share of newcomers whose join is verified within this time.
     #[arg(long, default_value_t = 1000, value_name = "MS")]
     pub(super) limit_ms: u32,
@@ -192,10 +196,8 @@ impl Args {
             users_per_hour: self.users_per_hour.into(),
             without,
         };
-        if self.one_default_in.is_none() && self.lone_notary.is_none() && self.lists.is_none() {
-            return Ok(Script::Drawn(weather));
-        }
-        let mut schedule = weather.schedule();
+        let drawn = weather.schedule();
+        let mut schedule = drawn.clone();
         if let Some(lists) = self.lists {
             lists.apply(self.quorum, &weather, &mut schedule)?;
         }
@@ -205,6 +207,7 @@ impl Args {
         if let Some(fate) = self.lone_notary {
             fate.apply(&mut schedule)?;
         }
-        Ok(Script::Given(schedule.into()))
+        add_spammers(&mut schedule, self.spammers.into());
+        Ok(if schedule == drawn { Script::Drawn(weather) } else { Script::Given(schedule.into()) })
     }
 }

@@ -19,9 +19,11 @@ use super::cast::Cast;
 use super::clock::Clock;
 use super::fleet::{Fleet, until_ready};
 use super::inbox::Readers;
+use super::moderator::Case;
 use super::network::Network;
 use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, Wait, place_of};
 use super::schedule::{Blow, Fault};
+use super::stock::Stock;
 
 const RETRY: Duration = Duration::from_millis(250);
 /// How long after the only notary has gone down its members send an event.
@@ -29,6 +31,7 @@ const AFTER_NOTARY_MS: u64 = 1_000;
 
 pub struct Driver<'a> {
     pub cast: &'a Cast,
+    pub stock: &'a Stock,
     pub fleet: &'a Fleet,
     pub recorder: &'a Recorder,
     pub clock: Clock,
@@ -60,9 +63,11 @@ impl Driver<'_> {
             (0..schedule.arrivals.len()).filter(|&it| is_here(schedule.arrivals[it].server));
         let users = (0..schedule.users.len()).filter(|&it| is_here(schedule.users[it].server));
         let faults = schedule.faults.iter().filter(|it| is_here(it.server));
+        let spam = (0..schedule.spam.len()).filter(|&it| is_here(schedule.spam[it].server));
         let acts: FuturesUnordered<LocalBoxFuture<Record>> = arrivals
             .map(|number| self.arrive(number).boxed_local())
             .chain(users.map(|number| self.add_user(number).boxed_local()))
+            .chain(spam.map(|number| self.moderate(number).boxed_local()))
             .chain(faults.map(|fault| self.strike(fault).boxed_local()))
             .collect();
         acts.for_each(async |record| self.recorder.write(&record)).await;
@@ -236,6 +241,17 @@ impl Driver<'_> {
             user: number,
             acknowledged: timeout_at(self.deadline, trying).await.ok(),
         })
+    }
+
+    async fn moderate(&self, number: usize) -> Record {
+        let spam = self.cast.schedule.spam[number];
+        sleep_until(self.clock.at(spam.at_ms)).await;
+        let case = Case { number, api: &self.fleet[&spam.server].api, stock: self.stock };
+        match timeout_at(self.deadline, case.play()).await {
+            Ok(Ok(events)) => Record::Spam(events),
+            Ok(Err(error)) => Record::Trouble(format!("spammer {number} cannot act: {error:#}")),
+            Err(_) => Record::Trouble(format!("the events of spammer {number} are not saved")),
+        }
     }
 
     async fn strike(&self, &Fault { at_ms, server, blow, for_ms }: &Fault) -> Record {

@@ -142,6 +142,7 @@ impl Draw {
             faults: Vec::new(),
             attacks: Vec::new(),
             cuts: Vec::new(),
+            spam: Vec::new(),
             heal_ms: weather.has(Hardship::Partition).then(|| share(duration_ms, HEAL)),
             round_trips_ms: weather.has(Hardship::Delays).then_some(ROUND_TRIPS_MS),
             duration_ms,

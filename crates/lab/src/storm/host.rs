@@ -1,6 +1,6 @@
 //! One host's share of a storm, from starting its servers to its last record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::clock::Clock;
 use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
-use super::inbox::Readers;
+use super::inbox::{Inbox, Readers};
+use super::moderation::{Audit, present_token};
 use super::network::Network;
 use super::observe::{Observer, Scribes};
 use super::probe::Prober;
@@ -27,6 +28,8 @@ const SETTLING: Duration = Duration::from_secs(30);
 const MERGING: Duration = Duration::from_secs(120);
 /// The same across hosts, from the deadline on. Nearly all joins have ended long before.
 pub const LAST_WAIT: Duration = Duration::from_secs(10);
+/// How long a server may take to obey the last redaction, once the storm is over.
+const OBEYING: Duration = Duration::from_secs(10);
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 const CURRENT: &str = "state?inline=false";
 
@@ -52,6 +55,7 @@ impl Host<'_> {
         servers.retain(|&it| !schedule.servers[it].attacker);
         eprintln!("starting {} servers", servers.len());
         let fleet = Arc::new(self.yard.launch(&servers).await?);
+        let tokens = self.residents_tokens(&fleet).await?;
         let clock = self.await_start(&fleet).await;
         if let Some(network) = &network {
             network.begin(clock).await?;
@@ -78,6 +82,7 @@ impl Host<'_> {
         let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
         readers.inboxes().into_iter().for_each(|it| self.recorder.write(&Record::Inbox(it)));
         self.record_endings(&fleet).await;
+        self.record_audits(&fleet, &tokens, readers.inboxes()).await;
         let mut scribes = Scribes::new(schedule, self.share.is_some());
         for observer in &observers {
             self.record_timeline(&fleet, observer, &mut scribes).await;
@@ -122,8 +127,9 @@ impl Host<'_> {
     ) -> Vec<Observer> {
         let (cast, schedule) = (self.yard.cast, &self.yard.cast.schedule);
         let deadline = clock.at(schedule.duration_ms) + self.patience;
-        let (recorder, goals) = (self.recorder, self.goals);
-        let driver = Driver { cast, fleet, recorder, clock, goals, network, readers, deadline };
+        let (stock, recorder, goals) = (self.yard.stock, self.recorder, self.goals);
+        let driver =
+            Driver { cast, stock, fleet, recorder, clock, goals, network, readers, deadline };
         let attacks = schedule.attacks.iter().filter(|it| self.is_here(it.server));
         let attacking = join_all(attacks.map(async |attack| {
             sleep_until(clock.at(attack.at_ms)).await;
@@ -245,6 +251,43 @@ impl Host<'_> {
             Ending { server, state: state.ok(), error }
         });
         join_all(endings).await.into_iter().for_each(|it| self.recorder.write(&Record::Ending(it)));
+    }
+
+    /// Where each honest resident's timeline stands before the storm, if spam is to come.
+    async fn residents_tokens(&self, fleet: &Fleet) -> Result<BTreeMap<usize, String>> {
+        let schedule = &self.yard.cast.schedule;
+        let audited = schedule.honest_residents().filter(|it| fleet.contains_key(it));
+        let tokens = audited
+            .filter(|_| !schedule.spam.is_empty())
+            .map(async |server| anyhow::Ok((server, present_token(&fleet[&server].api).await?)));
+        Ok(try_join_all(tokens).await?.into_iter().collect())
+    }
+
+    async fn record_audits(
+        &self,
+        fleet: &Fleet,
+        tokens: &BTreeMap<usize, String>,
+        inboxes: Vec<Inbox>,
+    ) {
+        let (spam, deadline) = (&self.yard.cast.schedule.spam, Instant::now() + OBEYING);
+        let residents = tokens.iter().map(|(&server, token)| (server, token, -1.0, None));
+        let newcomers = inboxes.iter().filter(|_| !spam.is_empty()).filter_map(|inbox| {
+            let (token, since_ms) = inbox.first_token.as_ref()?;
+            Some((inbox.server, token, *since_ms, Some(&inbox.sightings.faults)))
+        });
+        let audits = residents.chain(newcomers).map(async |(server, token, since_ms, earlier)| {
+            let due =
+                Vec::from_iter((0..spam.len()).filter(|&it| since_ms < spam[it].at_ms as f64));
+            let Process { api, data, .. } = &fleet[&server];
+            let mut audit = Audit::of(server, api, data, token, &due).await;
+            while !audit.faults.is_empty() && Instant::now() < deadline {
+                sleep(Duration::from_secs(1)).await;
+                audit = Audit::of(server, api, data, token, &due).await;
+            }
+            audit.faults.extend(earlier.into_iter().flatten().cloned());
+            self.recorder.write(&Record::Audit(audit));
+        });
+        join_all(audits).await;
     }
 
     async fn record_timeline(&self, fleet: &Fleet, observer: &Observer, scribes: &mut Scribes) {

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::api::Api;
 use super::cast::Cast;
 use super::clock::Clock;
+use super::moderation::{Content, Sightings};
 
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -33,6 +34,11 @@ pub struct Inbox {
     pub probes_ms: Vec<Option<u32>>,
     /// Whether the timeline has said that it lacks events.
     pub limited: bool,
+    /// The token after its first page, and when that had come.
+    #[serde(skip)]
+    pub first_token: Option<(String, f64)>,
+    #[serde(skip)]
+    pub sightings: Sightings,
 }
 
 /// Whose first message an event is.
@@ -82,12 +88,6 @@ struct Fields<'a> {
     content: Content,
 }
 
-#[derive(Default, Deserialize)]
-struct Content {
-    #[serde(default)]
-    body: serde_json::Value,
-}
-
 /// Stands for a message as a timeline shows it: its ID, its text and the state before it.
 pub fn fingerprint(id: &EventId, body: &str, state_hash: &str) -> u64 {
     let [a, b, c, d, e, ..]: [u8; 32] = Sha256::digest(format!("{id} {state_hash} {body}")).into();
@@ -134,7 +134,9 @@ impl Inbox {
 
     fn note(&mut self, page: &Page, authors: &Authors, now_ms: f64) {
         self.limited |= page.limited;
+        self.first_token.get_or_insert_with(|| (page.next.clone(), now_ms));
         for Shown { event_id, state_hash, event } in &page.events {
+            self.sightings.note(&event.content);
             let Some(arrival) = authors.arrival(&event.event_type, &event.sender) else { continue };
             let times = (self.times_shown(arrival) + 1).min(9);
             self.shown.replace_range(arrival..=arrival, &times.to_string());

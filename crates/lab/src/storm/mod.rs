@@ -4,6 +4,7 @@
 //!    servers names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
 //!    newcomer's user keeps an `inbox`. On one machine, a `network` of `proxies` stands in for the distances and the partition.
+//!    A `moderator` bans spammers, and `moderation` checks what each server shows of them.
 //! 3. `outcome` checks all records against the `oracle`, and `report`, `headline` and `delivery`
 //!    set them against the targets. `reach` says which servers could have answered, and `split` which
 //!    residents have ended apart.
@@ -22,6 +23,8 @@ mod headline;
 mod host;
 mod inbox;
 mod lists;
+mod moderation;
+mod moderator;
 mod network;
 mod observe;
 mod oracle;

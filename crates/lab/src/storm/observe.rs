@@ -15,6 +15,7 @@ use super::api::Api;
 use super::cast::Cast;
 use super::clock::Clock;
 use super::inbox::Authors;
+use super::moderation::MARK;
 use super::records::{Record, Timeline};
 use super::schedule::Schedule;
 use super::stock::{Preamble, Stock, VERSION};
@@ -134,6 +135,9 @@ impl Observer {
             }
             if origins.contains(event.origin()) {
                 records.extend(scribes.record(&event, self.server, event.origin() == name)?);
+            } else if memchr::memmem::find(&line, MARK.as_bytes()).is_some() {
+                let is_own = schedule.spam.iter().any(|it| it.server == self.server);
+                records.extend(scribes.record(&event, self.server, is_own)?);
             }
             position += 1;
         }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 use roomstate_node::join::Stage;
 use serde::Serialize;
 
 use super::cast::Cast;
 use super::inbox::{Authors, Inbox};
+use super::moderation::Audit;
 use super::oracle::Oracle;
 use super::reach::Reach;
 use super::records::{Ending, Join, Outage, Record, Setup, Timeline, Usage, User, Wait};
@@ -28,12 +29,14 @@ pub struct Outcome {
     pub timelines: BTreeMap<usize, Timeline>,
     /// Of every honest newcomer whose join was verified.
     pub inboxes: BTreeMap<usize, Inbox>,
+    /// With spam, of every honest server in the room.
+    pub audits: Vec<Audit>,
     pub outages: Vec<Outage>,
     pub usage: Vec<Usage>,
     pub hosts_sent_mib: Vec<f64>,
     pub first_packets_ms: Vec<f64>,
     pub healed_ms: Vec<Option<f64>>,
-    /// Acknowledged users' joins and newcomers' messages that no honest resident has.
+    /// Acknowledged events that no honest resident has.
     pub lost: usize,
     /// Servers whose last state is not the resolution of all events.
     pub disagreeing: Vec<usize>,
@@ -144,6 +147,8 @@ struct Sorted {
     joins: BTreeMap<usize, Join>,
     inboxes: BTreeMap<usize, Inbox>,
     users: BTreeMap<usize, User>,
+    spam: Vec<EventId>,
+    audits: Vec<Audit>,
     events: Vec<Pdu>,
     endings: Vec<Ending>,
     timelines: BTreeMap<usize, Timeline>,
@@ -173,6 +178,7 @@ impl Outcome {
         let acknowledged = sorted.users.values().filter_map(|user| user.acknowledged);
         let acknowledged = acknowledged.chain(sorted.joins.values().filter_map(|it| it.message));
         let later = sorted.joins.values().filter_map(|it| it.without_notary?.event_id);
+        let later = later.chain(sorted.spam.iter().copied());
         let lost =
             acknowledged.map(|(_, id)| id).chain(later).filter(|id| !oracle.holds(id)).count();
 
@@ -194,6 +200,7 @@ impl Outcome {
             users,
             timelines: sorted.timelines,
             inboxes: sorted.inboxes,
+            audits: sorted.audits,
             outages: sorted.outages,
             usage: sorted.usage,
             hosts_sent_mib: sorted.done.into_values().flatten().collect(),
@@ -222,6 +229,8 @@ impl Sorted {
                 Record::Join(join) => drop(all.joins.insert(join.arrival, *join)),
                 Record::Inbox(it) => drop(all.inboxes.insert(it.server, it)),
                 Record::User(user) => drop(all.users.insert(user.user, user)),
+                Record::Spam(events) => all.spam.extend(events),
+                Record::Audit(audit) => all.audits.push(audit),
                 Record::Outage(outage) => all.outages.push(outage),
                 Record::Event(json) => all.events.push(Pdu::parse(json.get().as_bytes(), VERSION)?),
                 Record::Timeline(it) => drop(all.timelines.insert(it.server, it)),

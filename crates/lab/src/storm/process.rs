@@ -16,7 +16,7 @@ const MIB: f64 = (1 << 20) as f64;
 /// A server that can be started again and again. Dropping it kills it.
 pub struct Process {
     pub api: Api,
-    data: PathBuf,
+    pub data: PathBuf,
     life: Mutex<Life>,
 }
 

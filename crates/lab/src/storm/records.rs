@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::harborline::Weather;
 use super::inbox::Inbox;
+use super::moderation::Audit;
 use super::schedule::Schedule;
 use super::stock::Stock;
 
@@ -25,6 +26,9 @@ pub enum Record {
     Join(Box<Join>),
     Inbox(Inbox),
     User(User),
+    /// The events of a spammer and its moderator, once a resident has acknowledged them all.
+    Spam(Vec<EventId>),
+    Audit(Audit),
     Outage(Outage),
     /// An event that was made during the storm.
     Event(Box<serde_json::value::RawValue>),

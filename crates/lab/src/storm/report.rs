@@ -29,7 +29,10 @@ impl Outcome {
     pub fn is_sound(&self) -> bool {
         let counts =
             [self.wrong(), self.unfinished(), self.lost, self.unacknowledged(), self.undelivered()];
-        counts == [0; 5] && self.disagreeing.is_empty() && self.troubles.is_empty()
+        counts == [0; 5]
+            && self.disagreeing.is_empty()
+            && self.troubles.is_empty()
+            && self.audits.iter().all(|audit| audit.faults.is_empty())
     }
 
     pub fn print(&self, as_json: bool, limit_ms: u32) {
@@ -104,6 +107,12 @@ impl Outcome {
                 "first_message": ByQuorum::of_first_messages(&self.joins).summary(),
                 "delivery": self.delivery_by_quorum().summary(),
             },
+            "moderation": {
+                "spammers": self.schedule.spam.len(),
+                "audited": self.audits.len(),
+                "with_kept_words": self.audits.iter().filter(|it| it.has_kept_words).count(),
+                "faulty": self.audits.iter().filter(|it| !it.faults.is_empty()).count(),
+            },
             "file_systems": self.file_systems,
             "joins": self.joins.len(),
             "wrong": self.wrong(),
@@ -165,7 +174,16 @@ impl Outcome {
         });
         let troubles = self.troubles.iter().cloned();
         let split = self.split.iter().map(Camp::complaint);
-        split.chain(wrong).chain(troubles).chain(unfinished).chain(disagreeing).chain(undelivered)
+        let unmoderated = self.audits.iter().flat_map(|audit| {
+            audit.faults.iter().map(|fault| format!("server {}: {fault}", audit.server))
+        });
+        split
+            .chain(wrong)
+            .chain(unmoderated)
+            .chain(troubles)
+            .chain(unfinished)
+            .chain(disagreeing)
+            .chain(undelivered)
     }
 
     fn quorum_figures(&self, limit_ms: u32) -> Vec<Figure> {

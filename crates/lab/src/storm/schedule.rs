@@ -29,6 +29,8 @@ pub struct Schedule {
     pub attacks: Vec<Attack>,
     #[serde(default)]
     pub cuts: Vec<Cut>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spam: Vec<Spam>,
     /// When the partition ends. It has been there since before the servers started.
     #[serde(default)]
     pub heal_ms: Option<u64>,
@@ -99,6 +101,14 @@ pub struct Attack {
     pub for_ms: u64,
 }
 
+/// A spammer joins and talks, is banned and redacted, and talks on. A resident gets those events.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Spam {
+    pub at_ms: u64,
+    pub server: usize,
+}
+
 /// All that one site sends to another is lost for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -152,6 +162,8 @@ impl Schedule {
             ensure!(!has_both, "server {server} is on default settings, and so has no witnesses");
         }
         ensure!(self.users.iter().all(|it| it.server < self.residents), "users need a resident");
+        let takes_spam = |it: &Spam| it.server < self.residents && self.is_honest(it.server);
+        ensure!(self.spam.iter().all(takes_spam), "spam needs an honest resident");
         ensure!(self.servers.iter().all(|it| it.machine < self.machines), "too few `machines`");
         let mut has_resident = vec![false; self.machines];
         self.servers[..self.residents].iter().for_each(|it| has_resident[it.machine] = true);
