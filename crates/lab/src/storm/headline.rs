@@ -73,12 +73,12 @@ pub struct QuorumSummary {
 
 impl ByQuorum {
     pub fn of_joins(joins: &[JoinRow]) -> Self {
-        Self::of(joins, |join| (join.join_quorum_ms, join.right_ms()))
+        Self::of(joins, |join| (join.quorum_ms, join.right_ms()))
     }
 
     /// A message that waited for its join is timed from the later of the two returns.
     pub fn of_first_messages(joins: &[JoinRow]) -> Self {
-        Self::of(joins, |it| (it.message_quorum_ms.or(it.join_quorum_ms), it.first_message_ms))
+        Self::of(joins, |it| (it.message_quorum_ms.or(it.quorum_ms), it.first_message_ms))
     }
 
     /// `times` gives the quorum's return, if it was missing, and the end of the step.
@@ -138,9 +138,9 @@ mod tests {
             // It has a contact, and no notary.
             JoinRow { in_reach: false, ..after(None) },
             JoinRow { wrong: Some("its state hash is wrong"), ..after(Some(10.0)) },
-            JoinRow { join_quorum_ms: Some(8000.0), ..after(Some(8500.0)) },
-            JoinRow { join_quorum_ms: Some(8000.0), ..after(Some(11_500.0)) },
-            JoinRow { join_quorum_ms: Some(8000.0), ..after(None) },
+            JoinRow { quorum_ms: Some(8000.0), ..after(Some(8500.0)) },
+            JoinRow { quorum_ms: Some(8000.0), ..after(Some(11_500.0)) },
+            JoinRow { quorum_ms: Some(8000.0), ..after(None) },
             JoinRow { living_contact: false, in_reach: false, ..after(None) },
             JoinRow { living_contact: false, in_reach: false, ..after(Some(900.0)) },
         ]

@@ -70,8 +70,10 @@ pub struct JoinRow {
     /// Whether too few of its witnesses had been in reach for 30 s.
     pub short_of_witnesses: bool,
     /// If too few of its witnesses were in reach on arrival, when enough were again.
+    pub quorum_ms: Option<f64>,
+    /// The same, if its contact does not count as a witness.
     pub join_quorum_ms: Option<f64>,
-    /// The same for the moment at which its first message was sent.
+    /// Like `quorum_ms`, for the moment at which its first message was sent.
     pub message_quorum_ms: Option<f64>,
     /// How many messages its timeline lacks at the end.
     pub undelivered: usize,
@@ -113,6 +115,7 @@ impl JoinRow {
             in_reach: true,
             first_contact_in_reach: true,
             short_of_witnesses: false,
+            quorum_ms: None,
             join_quorum_ms: None,
             message_quorum_ms: None,
             undelivered: 0,
@@ -350,6 +353,7 @@ impl Sorted {
                 .first()
                 .is_some_and(|it| in_reach.contains(&it)),
             short_of_witnesses: reach.was_long_short_of_witnesses(arrival),
+            quorum_ms: reach.lasting_quorum(arrival, at_ms, 0.0).map(|ms| since(at_ms, ms)),
             join_quorum_ms: reach.quorum_for_join(arrival).map(|ms| since(at_ms, ms)),
             message_quorum_ms: join.reached_ms[0]
                 .and_then(|sent_ms| reach.quorum_for_message(arrival, sent_ms))
