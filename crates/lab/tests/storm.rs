@@ -140,3 +140,25 @@ fn bans_and_redactions_hold_in_a_storm_and_its_report_notices_if_not() {
     let vanished = |it: &mut Value| set(it, "/spam/3", json!(format!("${}", "A".repeat(43))));
     assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
 }
+
+#[test]
+fn clients_sync_in_a_storm_and_its_report_notices_each_broken_promise() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (code, summary) = storm(&format!("{SMALL} --clients 3 --patience 240 --out out"), folder);
+    assert_eq!(code, Some(0), "{summary}");
+    assert_eq!(summary["clients"], 36);
+
+    let other_text = |it: &mut Value| set(it, "/household/inboxes/1/fingerprints", json!(1));
+    assert_eq!(report_spoilt(folder, other_text)["wrong"], 1);
+    let shown_nothing = |it: &mut Value| {
+        set(it, "/household/inboxes/0/since_ms", json!(0))?;
+        set(it, "/household/inboxes/0/shown", json!(""))?;
+        set(it, "/household/inboxes/0/fingerprints", json!(0))
+    };
+    assert_eq!(report_spoilt(folder, shown_nothing)["undelivered"], 12);
+    let shut_out = |it: &mut Value| set(it, "/household/joins_ms/1", Value::Null);
+    assert_eq!(report_spoilt(folder, shut_out)["unacknowledged"], 1);
+    let spam = |it: &mut Value| set(it, "/household/faults", json!(["it has shown spam"]));
+    assert_eq!(report_spoilt(folder, spam)["moderation"]["faulty"], 1);
+}

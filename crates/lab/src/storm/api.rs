@@ -27,8 +27,13 @@ pub struct Lines {
 
 impl Api {
     pub fn new(address: &str, room_id: &str) -> Result<Self> {
+        Self::with_token(address, room_id, None)
+    }
+
+    /// With a user's access token, for the client API.
+    pub fn with_token(address: &str, room_id: &str, token: Option<String>) -> Result<Self> {
         // Idle connections would count among the server's.
-        let api = api::Api::over_http(address, &format!("http://{address}"), None, 1)?;
+        let api = api::Api::over_http(address, &format!("http://{address}"), token, 1)?;
         Ok(Self { api, room_id: room_id.into() })
     }
 
@@ -92,7 +97,8 @@ impl Api {
         Ok(Lines { reply, deadline: Some(deadline) })
     }
 
-    async fn json<T: DeserializeOwned>(&self, path: &str, body: Option<String>) -> Result<T> {
+    /// A `GET` of a whole path, or with a body a `POST`.
+    pub async fn json<T: DeserializeOwned>(&self, path: &str, body: Option<String>) -> Result<T> {
         Ok(serde_json::from_slice(&self.bytes(path, body).await?)?)
     }
 

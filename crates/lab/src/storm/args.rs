@@ -72,6 +72,9 @@ pub struct Args {
     /// So many spammers come during the storm. A moderator bans each, and redacts its words.
     #[arg(long, default_value_t = 0, value_name = "N")]
     spammers: u16,
+    /// So many users of each honest newcomer join, and follow the room with Matrix clients.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub(super) clients: u16,
     /// The headline is the share of newcomers whose join is verified within this time.
     #[arg(long, default_value_t = 1000, value_name = "MS")]
     pub(super) limit_ms: u32,

@@ -1,7 +1,7 @@
 //! Who the servers of a schedule are: their names, addresses, keys and users.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use anyhow::{Context, Result};
 use roomstate_event::{Keys, SigningKey};
@@ -58,6 +58,14 @@ impl Cast {
 
     pub fn proxy_address(&self, server: usize) -> String {
         self.address(server, "127.0.0.1", 2)
+    }
+
+    /// The local API's port on another loopback address, so that clients change no server's name.
+    pub fn client_address(&self, server: usize) -> String {
+        let (host, port) = &self.places[server];
+        let own = host.parse().ok().filter(Ipv4Addr::is_loopback);
+        let [first, second, third, fourth] = own.unwrap_or(Ipv4Addr::LOCALHOST).octets();
+        format!("{}:{}", Ipv4Addr::new(first, second ^ 128, third, fourth), port + 1)
     }
 
     /// Residents sign their own joins before they first start, so their keys follow from their names.

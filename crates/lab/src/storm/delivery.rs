@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::figure::{Figure, Target, percentile, sorted};
 use super::headline::{ByQuorum, wait};
+use super::inbox::Inbox;
 use super::outcome::{JoinRow, Outcome};
 
 pub const TARGET_MS: f64 = 2_000.0;
@@ -135,13 +136,29 @@ impl Outcome {
     /// For each message that is timed, how long 99% of its receivers waited: those for which both
     /// ends had a quorum, and the others. The share counts pairs of a message and a receiver.
     pub(super) fn delivery_by_quorum(&self) -> ByQuorum {
+        self.by_quorum(|probe, sent_ms| self.receipts(probe, sent_ms).collect())
+    }
+
+    /// The same for the clients that are recorded.
+    pub(super) fn sync_by_quorum(&self) -> ByQuorum {
+        self.by_quorum(|probe, sent_ms| {
+            let receipts = self.joins.iter().flat_map(|join| {
+                let inboxes =
+                    self.households.get(&join.server).into_iter().flat_map(|it| &it.inboxes);
+                inboxes.filter_map(|inbox| self.receipt(join, inbox, probe, sent_ms))
+            });
+            receipts.collect()
+        })
+    }
+
+    fn by_quorum(&self, receipts: impl Fn(usize, f64) -> Vec<Receipt>) -> ByQuorum {
         let (stride, merged_ms) = (self.schedule.message_stride(), self.all_merged_ms());
         let (mut all, mut pairs, mut pairs_without) = (ByQuorum::default(), 0, 0);
         for join in self.joins.iter().filter(|join| join.arrival.is_multiple_of(stride)) {
             let Some(sent_ms) = sent_ms(join) else { continue };
             let sender_ms = join.message_quorum_ms.map(|ms| join.at_ms as f64 + ms);
             let (mut with, mut without) = (Vec::new(), Vec::new());
-            for to in self.receipts(join.arrival / stride, sent_ms) {
+            for to in receipts(join.arrival / stride, sent_ms) {
                 let route = self.route(join, &to, sent_ms, merged_ms);
                 if matches!(route, None | Some(Route::AcrossTheHeal)) {
                     continue;
@@ -196,23 +213,32 @@ impl Outcome {
     }
 
     fn receipts(&self, probe: usize, sent_ms: f64) -> impl Iterator<Item = Receipt> {
-        let seen = move |times: &[Option<u32>]| times.get(probe).copied().flatten().map(f64::from);
         let residents = self.timelines.values().map(move |it| Receipt {
             server: it.server,
-            seen_ms: seen(&it.messages_ms),
+            seen_ms: seen_ms(&it.messages_ms, probe),
             quorum_ms: None,
         });
         let members = self.joins.iter().filter_map(move |join| {
-            let inbox = self.inboxes.get(&join.server)?;
-            inbox.since_ms.filter(|since_ms| *since_ms < sent_ms)?;
-            let arrival = &self.schedule.arrivals[join.arrival];
-            Some(Receipt {
-                server: join.server,
-                seen_ms: seen(&inbox.probes_ms),
-                quorum_ms: self.reach().lasting_quorum(arrival, sent_ms, TARGET_MS),
-            })
+            self.receipt(join, self.inboxes.get(&join.server)?, probe, sent_ms)
         });
         residents.chain(members)
+    }
+
+    /// There is none for a reader that began after the message was sent.
+    fn receipt(
+        &self,
+        join: &JoinRow,
+        inbox: &Inbox,
+        probe: usize,
+        sent_ms: f64,
+    ) -> Option<Receipt> {
+        inbox.since_ms.filter(|since_ms| *since_ms < sent_ms)?;
+        let arrival = &self.schedule.arrivals[join.arrival];
+        Some(Receipt {
+            server: join.server,
+            seen_ms: seen_ms(&inbox.probes_ms, probe),
+            quorum_ms: self.reach().lasting_quorum(arrival, sent_ms, TARGET_MS),
+        })
     }
 
     /// There is none to a server that is down or cut off for another reason than the partition.
@@ -250,4 +276,8 @@ fn nearly_all(waits: impl IntoIterator<Item = Option<f64>>) -> Option<Option<f64
 fn sent_ms(join: &JoinRow) -> Option<f64> {
     let verified_ms = join.first_message_ms.and(join.verified_ms)?;
     (!join.default_settings).then_some(join.at_ms as f64 + verified_ms)
+}
+
+fn seen_ms(times: &[Option<u32>], probe: usize) -> Option<f64> {
+    times.get(probe).copied().flatten().map(f64::from)
 }

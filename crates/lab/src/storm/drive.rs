@@ -101,7 +101,10 @@ impl Driver<'_> {
             if is_honest && is_verified.wait_for(|it| *it).await.is_ok() {
                 self.readers.start(arrival.server, api, self.clock);
                 self.greet(arrival.server, &mut talk).await;
-                self.talk_without_notary(arrival.server, &mut talk).await;
+                tokio::join!(
+                    self.talk_without_notary(arrival.server, &mut talk),
+                    self.readers.clients.let_others_join(arrival.server, self.clock),
+                );
             }
         };
         let _ = timeout_at(self.deadline, async { tokio::join!(joining, talking) }).await;

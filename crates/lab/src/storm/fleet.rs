@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::api::Api;
 use super::cast::Cast;
+use super::clients;
 use super::process::Process;
 use super::schedule::Attack;
 use super::stock::{Preamble, Stock};
@@ -40,6 +41,8 @@ pub struct Yard<'a> {
     pub roomstate: &'a Path,
     /// `KEY=VALUE`, for every server.
     pub settings: &'a [String],
+    /// How many users of each honest newcomer have a client.
+    pub clients: usize,
     pub proxied: bool,
     pub newcomers_know_notaries: bool,
 }
@@ -199,6 +202,9 @@ impl Yard<'_> {
         {
             settings.extend(list("witnesses.servers", &arrival.witnesses));
             settings.push(format!("witnesses.threshold={}", arrival.threshold));
+        }
+        if self.clients > 0 && server >= schedule.residents && schedule.is_honest(server) {
+            settings.extend(clients::settings(cast, server));
         }
         settings.extend_from_slice(self.settings);
         Ok(settings)

@@ -9,6 +9,7 @@ use futures::future::{FutureExt, join_all, pending, try_join_all};
 use roomstate_event::EventId;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::clients::Clients;
 use super::clock::Clock;
 use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
@@ -55,6 +56,10 @@ impl Host<'_> {
         servers.retain(|&it| !schedule.servers[it].attacker);
         eprintln!("starting {} servers", servers.len());
         let fleet = Arc::new(self.yard.launch(&servers).await?);
+        servers.retain(|&it| it >= schedule.residents && schedule.is_honest(it));
+        let room_id = &self.yard.stock.manifest.room_id;
+        let clients = Clients::register(cast, room_id, &servers, self.yard.clients).await?;
+        let readers = Readers::new(cast, clients);
         let tokens = self.residents_tokens(&fleet).await?;
         let clock = self.await_start(&fleet).await;
         if let Some(network) = &network {
@@ -74,13 +79,15 @@ impl Host<'_> {
                     .for_each(|it| _ = it.measure());
             }
         });
-        let readers = Readers::new(cast);
         let observers = self.play(&fleet, clock, network.as_ref(), &readers).await;
         drop(measuring);
 
         self.record_usage(&fleet, network.as_ref()).await?;
         let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
         readers.inboxes().into_iter().for_each(|it| self.recorder.write(&Record::Inbox(it)));
+        for household in readers.clients.households() {
+            self.recorder.write(&Record::Household(household));
+        }
         self.record_endings(&fleet).await;
         self.record_audits(&fleet, &tokens, readers.inboxes()).await;
         let mut scribes = Scribes::new(schedule, self.share.is_some());

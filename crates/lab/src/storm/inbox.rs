@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::api::Api;
 use super::cast::Cast;
+use super::clients::Clients;
 use super::clock::Clock;
 use super::moderation::{Content, Sightings};
 
@@ -47,9 +48,10 @@ pub struct Authors {
     probe_stride: usize,
 }
 
-/// The clients of this host's newcomers. Each has a task of its own, so that a long page at one
+/// The readers of this host's newcomers. Each has a task of its own, so that a long page at one
 /// delays no measurement at another.
 pub struct Readers {
+    pub clients: Clients,
     authors: Arc<Authors>,
     inboxes: Mutex<Vec<Arc<Mutex<Inbox>>>>,
     tasks: Mutex<JoinSet<()>>,
@@ -89,6 +91,7 @@ struct Fields<'a> {
 }
 
 /// Stands for a message as a timeline shows it: its ID, its text and the state before it.
+/// A client is told no state hash, so that is empty.
 pub fn fingerprint(id: &EventId, body: &str, state_hash: &str) -> u64 {
     let [a, b, c, d, e, ..]: [u8; 32] = Sha256::digest(format!("{id} {state_hash} {body}")).into();
     // Sums of 40 bits stay exact in any reader of JSON.
@@ -117,7 +120,7 @@ impl Authors {
 }
 
 impl Inbox {
-    fn new(server: usize, authors: &Authors) -> Self {
+    pub fn new(server: usize, authors: &Authors) -> Self {
         let (shown, probes_ms) = ("0".repeat(authors.arrivals.len()), vec![None; authors.probes()]);
         Self { server, shown, probes_ms, ..Self::default() }
     }
@@ -138,21 +141,31 @@ impl Inbox {
         for Shown { event_id, state_hash, event } in &page.events {
             self.sightings.note(&event.content);
             let Some(arrival) = authors.arrival(&event.event_type, &event.sender) else { continue };
-            let times = (self.times_shown(arrival) + 1).min(9);
-            self.shown.replace_range(arrival..=arrival, &times.to_string());
-            let body = event.content.body.as_str().unwrap_or_default();
-            self.fingerprints += fingerprint(event_id, body, state_hash);
-            if let Some(probe) = authors.probe(arrival) {
-                self.probes_ms[probe].get_or_insert(now_ms as u32);
-            }
+            let shown = fingerprint(event_id, event.content.text(), state_hash);
+            self.note_message(arrival, shown, authors, now_ms);
+        }
+    }
+
+    pub fn note_message(
+        &mut self,
+        arrival: usize,
+        fingerprint: u64,
+        authors: &Authors,
+        now_ms: f64,
+    ) {
+        let times = (self.times_shown(arrival) + 1).min(9);
+        self.shown.replace_range(arrival..=arrival, &times.to_string());
+        self.fingerprints += fingerprint;
+        if let Some(probe) = authors.probe(arrival) {
+            self.probes_ms[probe].get_or_insert(now_ms as u32);
         }
     }
 }
 
 impl Readers {
-    pub fn new(cast: &Cast) -> Self {
+    pub fn new(cast: &Cast, clients: Clients) -> Self {
         let authors = Authors::new(cast).into();
-        Self { authors, inboxes: Mutex::default(), tasks: Mutex::default() }
+        Self { clients, authors, inboxes: Mutex::default(), tasks: Mutex::default() }
     }
 
     /// Begins to follow the timeline of a newcomer whose join is verified.
@@ -161,16 +174,20 @@ impl Readers {
         self.inboxes.lock().push(inbox.clone());
         let reader = Reader { api: api.clone(), authors: self.authors.clone(), clock, inbox };
         self.tasks.lock().spawn(reader.run());
+        self.clients.start(server, clock);
     }
 
     /// Whether each has been shown the messages of those that began to follow after it.
     pub fn have_all(&self, cast: &Cast) -> bool {
         let inboxes = self.inboxes();
-        inboxes.iter().all(|author| {
-            let arrival = self.authors.arrivals[&cast.first_user(author.server)];
-            let made_ms = author.since_ms.unwrap_or(f64::INFINITY);
-            inboxes.iter().all(|inbox| !inbox.lacks(arrival, made_ms))
-        })
+        let synced =
+            Vec::from_iter(self.clients.households().into_iter().flat_map(|it| it.inboxes));
+        synced.iter().all(|it| it.since_ms.is_some())
+            && inboxes.iter().all(|author| {
+                let arrival = self.authors.arrivals[&cast.first_user(author.server)];
+                let made_ms = author.since_ms.unwrap_or(f64::INFINITY);
+                inboxes.iter().chain(&synced).all(|inbox| !inbox.lacks(arrival, made_ms))
+            })
     }
 
     /// What they have been shown so far.

@@ -3,7 +3,8 @@
 //! 1. `harborline` draws a `schedule`, `lists` and `defaults` may change it, and `cast` gives its
 //!    servers names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
-//!    newcomer's user keeps an `inbox`. On one machine, a `network` of `proxies` stands in for the distances and the partition.
+//!    newcomer's user keeps an `inbox`, as its `clients` do.
+//!    On one machine, a `network` of `proxies` stands in for the distances and the partition.
 //!    A `moderator` bans spammers, and `moderation` checks what each server shows of them.
 //! 3. `outcome` checks all records against the `oracle`, and `report`, `headline` and `delivery`
 //!    set them against the targets. `reach` says which servers could have answered, and `split` which
@@ -12,6 +13,7 @@
 mod api;
 mod args;
 mod cast;
+mod clients;
 mod clock;
 mod defaults;
 mod delivery;
@@ -159,6 +161,7 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         roomstate: &roomstate,
         settings: &args.set,
         newcomers_know_notaries: !args.unknown_notaries,
+        clients: args.clients.into(),
         proxied,
     };
     let start = args

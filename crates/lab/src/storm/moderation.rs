@@ -53,8 +53,14 @@ impl Part {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Content {
-    pub body: serde_json::Value,
+    body: serde_json::Value,
     reason: serde_json::Value,
+}
+
+impl Content {
+    pub fn text(&self) -> &str {
+        self.body.as_str().unwrap_or_default()
+    }
 }
 
 /// What one reader has been shown of the cases.

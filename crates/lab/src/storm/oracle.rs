@@ -88,11 +88,11 @@ impl Oracle {
         Ok(Current { heads, state_hash: self.room.state_hash(state).to_string(), member: None })
     }
 
-    /// How a timeline must show an accepted message with this text.
-    pub fn fingerprint(&mut self, id: &EventId, body: &str) -> Result<Option<u64>> {
+    /// How a timeline and a client must show an accepted message with this text.
+    pub fn fingerprints(&mut self, id: &EventId, body: &str) -> Result<Option<[u64; 2]>> {
         Ok(match self.room.answer(id)? {
             Answer::Resolved(truth) if truth.verdict.is_ok() => {
-                Some(fingerprint(id, body, &truth.state_hash.to_string()))
+                Some([&truth.state_hash.to_string(), ""].map(|hash| fingerprint(id, body, hash)))
             }
             _ => None,
         })

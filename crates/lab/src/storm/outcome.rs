@@ -8,6 +8,7 @@ use roomstate_node::join::Stage;
 use serde::Serialize;
 
 use super::cast::Cast;
+use super::clients::Household;
 use super::inbox::{Authors, Inbox};
 use super::moderation::Audit;
 use super::oracle::Oracle;
@@ -29,6 +30,8 @@ pub struct Outcome {
     pub timelines: BTreeMap<usize, Timeline>,
     /// Of every honest newcomer whose join was verified.
     pub inboxes: BTreeMap<usize, Inbox>,
+    /// The same, in a storm with clients.
+    pub households: BTreeMap<usize, Household>,
     /// With spam, of every honest server in the room.
     pub audits: Vec<Audit>,
     pub outages: Vec<Outage>,
@@ -75,7 +78,7 @@ pub struct JoinRow {
     pub join_quorum_ms: Option<f64>,
     /// Like `quorum_ms`, for the moment at which its first message was sent.
     pub message_quorum_ms: Option<f64>,
-    /// How many messages its timeline lacks at the end.
+    /// How many messages its timeline and its recorded clients lack at the end.
     pub undelivered: usize,
     pub downloaded_bytes: Option<u64>,
     pub from_both_sides: bool,
@@ -149,6 +152,7 @@ struct Sorted {
     setup: Option<Box<Setup>>,
     joins: BTreeMap<usize, Join>,
     inboxes: BTreeMap<usize, Inbox>,
+    households: BTreeMap<usize, Household>,
     users: BTreeMap<usize, User>,
     spam: Vec<EventId>,
     audits: Vec<Audit>,
@@ -203,6 +207,7 @@ impl Outcome {
             users,
             timelines: sorted.timelines,
             inboxes: sorted.inboxes,
+            households: sorted.households,
             audits: sorted.audits,
             outages: sorted.outages,
             usage: sorted.usage,
@@ -231,6 +236,7 @@ impl Sorted {
                 Record::Setup(setup) => all.setup = Some(setup),
                 Record::Join(join) => drop(all.joins.insert(join.arrival, *join)),
                 Record::Inbox(it) => drop(all.inboxes.insert(it.server, it)),
+                Record::Household(it) => drop(all.households.insert(it.server, it)),
                 Record::User(user) => drop(all.users.insert(user.user, user)),
                 Record::Spam(events) => all.spam.extend(events),
                 Record::Audit(audit) => all.audits.push(audit),
@@ -278,32 +284,39 @@ impl Sorted {
         Ok(all.into_iter().collect())
     }
 
-    /// Each timeline must show each later message once, with its text and its true state hash.
+    /// Each timeline and client must show each later message once, with its text and its true state hash.
     fn check_inboxes(&self, rows: &mut [JoinRow], cast: &Cast, oracle: &mut Oracle) -> Result<()> {
         let (authors, mut truths) = (Authors::new(cast), BTreeMap::new());
         for event in &self.events {
             if let Some(arrival) = authors.arrival(event.event_type(), event.sender()) {
                 let greeting = cast.greeting(cast.schedule.arrivals[arrival].server);
-                truths.insert(arrival, oracle.fingerprint(&event.id(), &greeting)?);
+                truths.insert(arrival, oracle.fingerprints(&event.id(), &greeting)?);
             }
         }
         let acknowledged = self.joins.values().filter(|join| join.message.is_some());
         let made =
             Vec::from_iter(acknowledged.filter_map(|it| Some((it.arrival, it.reached_ms[0]?))));
+        let unread = Inbox::default();
         for row in rows.iter_mut().filter(|row| row.verified_ms.is_some()) {
-            let Some(inbox) = self.inboxes.get(&row.server).filter(|it| it.since_ms.is_some())
-            else {
-                row.undelivered = made.len();
-                continue;
-            };
-            row.undelivered = made.iter().filter(|(it, ms)| inbox.lacks(*it, *ms)).count();
-            let shown = (0..cast.schedule.arrivals.len()).filter(|&it| inbox.times_shown(it) > 0);
-            let truth: Option<u64> = shown.map(|it| truths.get(&it).copied().flatten()).sum();
-            if truth != Some(inbox.fingerprints) {
-                row.wrong.get_or_insert(match truth {
-                    Some(_) => "its timeline shows a message wrongly or twice",
-                    None => "its timeline shows a message that no resident has accepted",
-                });
+            let own = self.inboxes.get(&row.server).unwrap_or(&unread);
+            let clients = self.households.get(&row.server).into_iter().flat_map(|it| &it.inboxes);
+            for (inbox, is_client) in clients.map(|it| (it, true)).chain([(own, false)]) {
+                if inbox.since_ms.is_none() {
+                    row.undelivered += made.len();
+                    continue;
+                }
+                row.undelivered += made.iter().filter(|(it, ms)| inbox.lacks(*it, *ms)).count();
+                let shown =
+                    (0..cast.schedule.arrivals.len()).filter(|&it| inbox.times_shown(it) > 0);
+                let truth: Option<u64> =
+                    shown.map(|it| Some((*truths.get(&it)?)?[usize::from(is_client)])).sum();
+                if truth != Some(inbox.fingerprints) {
+                    row.wrong.get_or_insert(match (truth, is_client) {
+                        (Some(_), false) => "its timeline shows a message wrongly or twice",
+                        (Some(_), true) => "its /sync shows a message wrongly or twice",
+                        (None, _) => "it shows a message that no resident has accepted",
+                    });
+                }
             }
         }
         Ok(())

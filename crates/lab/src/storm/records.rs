@@ -11,6 +11,7 @@ use roomstate_event::EventId;
 use roomstate_node::join::Stage;
 use serde::{Deserialize, Serialize};
 
+use super::clients::Household;
 use super::harborline::Weather;
 use super::inbox::Inbox;
 use super::moderation::Audit;
@@ -25,6 +26,7 @@ pub enum Record {
     Setup(Box<Setup>),
     Join(Box<Join>),
     Inbox(Inbox),
+    Household(Household),
     User(User),
     /// The events of a spammer and its moderator, once a resident has acknowledged them all.
     Spam(Vec<EventId>),

@@ -1,6 +1,6 @@
 //! An outcome, set against the targets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
@@ -32,7 +32,7 @@ impl Outcome {
         counts == [0; 5]
             && self.disagreeing.is_empty()
             && self.troubles.is_empty()
-            && self.audits.iter().all(|audit| audit.faults.is_empty())
+            && self.spam_shown().next().is_none()
     }
 
     pub fn print(&self, as_json: bool, limit_ms: u32) {
@@ -106,13 +106,15 @@ impl Outcome {
                 "verified": ByQuorum::of_joins(&self.joins).summary(),
                 "first_message": ByQuorum::of_first_messages(&self.joins).summary(),
                 "delivery": self.delivery_by_quorum().summary(),
+                "sync": self.sync_by_quorum().summary(),
             },
             "moderation": {
                 "spammers": self.schedule.spam.len(),
                 "audited": self.audits.len(),
                 "with_kept_words": self.audits.iter().filter(|it| it.has_kept_words).count(),
-                "faulty": self.audits.iter().filter(|it| !it.faults.is_empty()).count(),
+                "faulty": BTreeSet::from_iter(self.spam_shown().map(|it| it.0)).len(),
             },
+            "clients": self.households.len() + self.clients_joins().count(),
             "file_systems": self.file_systems,
             "joins": self.joins.len(),
             "wrong": self.wrong(),
@@ -170,18 +172,26 @@ impl Outcome {
         });
         let disagreeing = self.disagreeing.iter().map(|it| format!("server {it} disagrees"));
         let undelivered = self.joins.iter().filter(|it| it.undelivered > 0).map(|it| {
-            format!("the timeline of server {} lacks {} messages", it.server, it.undelivered)
+            format!(
+                "the timeline and clients of server {} lack {} messages",
+                it.server, it.undelivered
+            )
         });
         let troubles = self.troubles.iter().cloned();
         let split = self.split.iter().map(Camp::complaint);
-        let unmoderated = self.audits.iter().flat_map(|audit| {
-            audit.faults.iter().map(|fault| format!("server {}: {fault}", audit.server))
-        });
+        let unmoderated =
+            self.spam_shown().map(|(server, fault)| format!("server {server}: {fault}"));
+        let shut_out =
+            self.households.values().filter(|it| it.joins_ms.contains(&None)).map(|it| {
+                let error = it.error.as_deref().unwrap_or("--patience has run out");
+                format!("a client of server {} has not joined: {error}", it.server)
+            });
         split
             .chain(wrong)
             .chain(unmoderated)
             .chain(troubles)
             .chain(unfinished)
+            .chain(shut_out)
             .chain(disagreeing)
             .chain(undelivered)
     }
@@ -191,6 +201,7 @@ impl Outcome {
             (ByQuorum::of_joins(&self.joins), "verified join", limit_ms.into()),
             (ByQuorum::of_first_messages(&self.joins), "first message", 1500.0),
             (self.delivery_by_quorum(), "a message reaches 99%", delivery::TARGET_MS),
+            (self.sync_by_quorum(), "it reaches 99% of /syncs", delivery::TARGET_MS),
         ];
         let figures = |(times, name, target_ms): (ByQuorum, &str, f64)| {
             times.figures(&format!("with a quorum in reach: {name}"), target_ms)
@@ -334,6 +345,7 @@ impl Outcome {
                 users(false),
             ),
             Figure::new(("  apart: its server is killed or paused", "ms"), None, users(true)),
+            Figure::new(("  apart: by a newcomer's client", "ms"), None, self.clients_joins()),
             Figure::new(
                 ("a user's join reaches 99% of the residents in reach", "ms"),
                 spread_target,
@@ -503,7 +515,19 @@ impl Outcome {
     }
 
     fn unacknowledged(&self) -> usize {
-        self.users.iter().filter(|user| user.acknowledged_ms.is_none()).count()
+        let joins = self.users.iter().map(|user| user.acknowledged_ms).chain(self.clients_joins());
+        joins.filter(Option::is_none).count()
+    }
+
+    fn clients_joins(&self) -> impl Iterator<Item = Option<f64>> {
+        self.households.values().flat_map(|it| it.joins_ms.iter().copied())
+    }
+
+    /// Each way in which a server has not obeyed the moderator.
+    fn spam_shown(&self) -> impl Iterator<Item = (usize, &String)> {
+        let audits = self.audits.iter().map(|it| (it.server, &it.faults));
+        let all = audits.chain(self.households.values().map(|it| (it.server, &it.faults)));
+        all.flat_map(|(server, faults)| faults.iter().map(move |fault| (server, fault)))
     }
 }
 
