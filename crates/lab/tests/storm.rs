@@ -83,6 +83,15 @@ fn members_talk_in_a_storm_and_its_report_notices_each_broken_promise() {
         assert!(summary.pointer(field).is_some_and(Value::is_number), "{field} of {summary}");
     }
 
+    for phase in ["verified", "first_message", "delivery"] {
+        let times =
+            ["half_ms", "p90_ms", "last_ms"].map(|it| summary["phases"][phase][it].as_f64());
+        assert!(times[0].is_some() && times.is_sorted(), "{phase} of {summary}");
+    }
+    for servers in ["newcomers_joining", "residents"] {
+        assert!(summary["time_shares"][servers]["computing"].as_f64() > Some(0.0), "{summary}");
+    }
+
     let silent = |it: &mut Value| {
         it.pointer("/join/message/0")?;
         set(it, "/join/message", Value::Null)

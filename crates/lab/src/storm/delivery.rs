@@ -177,7 +177,11 @@ impl Outcome {
     }
 
     pub(super) fn delivery_ms(&self, percent: usize) -> f64 {
-        percentile(&sorted(self.each_message(Route::InReach, usize::MAX, NEVER)), percent)
+        percentile(&sorted(self.deliveries()), percent)
+    }
+
+    pub(super) fn deliveries(&self) -> Vec<Option<f64>> {
+        self.each_message(Route::InReach, usize::MAX, NEVER)
     }
 
     pub(super) fn delivery_outside_heal_p99_ms(&self) -> f64 {

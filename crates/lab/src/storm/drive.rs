@@ -117,6 +117,7 @@ impl Driver<'_> {
     /// Sends a newcomer's first message.
     async fn greet(&self, server: usize, join: &mut Join) {
         join.message = Some(self.send(server, "m.room.message", "first", join).await);
+        self.fleet[&server].meter.lock().wanted_ms.end = self.clock.now_ms();
         if let Some(network) = self.network {
             join.downloaded_bytes = network.traffic(server).await.ok().map(|it| it.received);
         }

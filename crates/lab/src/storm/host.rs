@@ -1,6 +1,7 @@
 //! One host's share of a storm, from starting its servers to its last record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
@@ -14,6 +15,7 @@ use super::clock::Clock;
 use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
 use super::inbox::{Inbox, Readers};
+use super::meter::{Stretch, keep_reading};
 use super::moderation::{Audit, present_token};
 use super::network::Network;
 use super::observe::{Observer, Scribes};
@@ -32,6 +34,8 @@ pub const LAST_WAIT: Duration = Duration::from_secs(10);
 /// How long a server may take to obey the last redaction, once the storm is over.
 const OBEYING: Duration = Duration::from_secs(10);
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
+/// A newcomer's meter is read from this long before its arrival.
+const METER_LEAD_MS: f64 = 2_000.0;
 const CURRENT: &str = "state?inline=false";
 
 pub struct Host<'a> {
@@ -79,10 +83,13 @@ impl Host<'_> {
                     .for_each(|it| _ = it.measure());
             }
         });
+        self.set_meters(&fleet);
+        let reading = keep_reading(&fleet, clock);
         let observers = self.play(&fleet, clock, network.as_ref(), &readers).await;
-        drop(measuring);
+        drop((measuring, reading));
 
         self.record_usage(&fleet, network.as_ref()).await?;
+        self.record_time_spent(&fleet);
         let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
         readers.inboxes().into_iter().for_each(|it| self.recorder.write(&Record::Inbox(it)));
         for household in readers.clients.households() {
@@ -251,6 +258,42 @@ impl Host<'_> {
         Ok(())
     }
 
+    /// Residents are read all the time, and newcomers until their first message is acknowledged.
+    fn set_meters(&self, fleet: &Fleet) {
+        for (&server, process) in self.honest(fleet) {
+            let from_ms = self.arrival_ms(server).map_or(0.0, |ms| ms - METER_LEAD_MS);
+            process.meter.lock().wanted_ms = from_ms..f64::INFINITY;
+        }
+    }
+
+    fn arrival_ms(&self, server: usize) -> Option<f64> {
+        let mut arrivals = self.yard.cast.schedule.arrivals.iter();
+        arrivals.find(|it| it.server == server).map(|it| it.at_ms as f64)
+    }
+
+    fn record_time_spent(&self, fleet: &Fleet) {
+        let schedule = &self.yard.cast.schedule;
+        for (&server, process) in self.honest(fleet) {
+            let until_ms = process.meter.lock().wanted_ms.end;
+            if server < schedule.residents {
+                self.record_stretch(
+                    fleet,
+                    server,
+                    Stretch::Serving,
+                    0.0..schedule.duration_ms as f64,
+                );
+            } else if let Some(at_ms) = self.arrival_ms(server).filter(|_| until_ms.is_finite()) {
+                self.record_stretch(fleet, server, Stretch::Joining, at_ms..until_ms);
+            }
+        }
+    }
+
+    fn record_stretch(&self, fleet: &Fleet, server: usize, stretch: Stretch, span_ms: Range<f64>) {
+        if let Some(spent) = fleet[&server].meter.lock().spent(span_ms) {
+            self.recorder.write(&Record::Spent(server, stretch, spent));
+        }
+    }
+
     async fn record_endings(&self, fleet: &Fleet) {
         let endings = self.honest(fleet).map(async |(&server, process)| {
             let state = process.api.get(CURRENT).await;
@@ -300,7 +343,16 @@ impl Host<'_> {
     async fn record_timeline(&self, fleet: &Fleet, observer: &Observer, scribes: &mut Scribes) {
         let (Yard { cast, stock, preamble, .. }, server) = (&self.yard, observer.server);
         match observer.records(&fleet[&server].api, cast, stock, preamble, scribes).await {
-            Ok(records) => records.iter().for_each(|record| self.recorder.write(record)),
+            Ok(records) => {
+                records.iter().for_each(|record| self.recorder.write(record));
+                if let Some(Record::Timeline(timeline)) = records.last()
+                    && let Some((heal_ms, merged_ms)) =
+                        cast.schedule.heal_ms.zip(timeline.merged_ms)
+                {
+                    let span_ms = heal_ms as f64..merged_ms.into();
+                    self.record_stretch(fleet, server, Stretch::Merging, span_ms);
+                }
+            }
             Err(error) => {
                 self.recorder.trouble(format!("server {server} exports nothing: {error:#}"))
             }

@@ -8,7 +8,7 @@
 //!    A `moderator` bans spammers, and `moderation` checks what each server shows of them.
 //! 3. `outcome` checks all records against the `oracle`, and `report`, `headline` and `delivery`
 //!    set them against the targets. `reach` says which servers could have answered, and `split` which
-//!    residents have ended apart.
+//!    residents have ended apart. `phases` says where the time went, by each server's `meter`.
 
 mod api;
 mod args;
@@ -25,12 +25,14 @@ mod headline;
 mod host;
 mod inbox;
 mod lists;
+mod meter;
 mod moderation;
 mod moderator;
 mod network;
 mod observe;
 mod oracle;
 mod outcome;
+mod phases;
 mod probe;
 mod process;
 mod proxies;

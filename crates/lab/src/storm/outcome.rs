@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::cast::Cast;
 use super::clients::Household;
 use super::inbox::{Authors, Inbox};
+use super::meter::{Spent, Stretch};
 use super::moderation::Audit;
 use super::oracle::Oracle;
 use super::reach::Reach;
@@ -36,6 +37,7 @@ pub struct Outcome {
     pub audits: Vec<Audit>,
     pub outages: Vec<Outage>,
     pub usage: Vec<Usage>,
+    pub spent: Vec<(usize, Stretch, Spent)>,
     pub hosts_sent_mib: Vec<f64>,
     pub first_packets_ms: Vec<f64>,
     pub healed_ms: Vec<Option<f64>>,
@@ -161,6 +163,7 @@ struct Sorted {
     timelines: BTreeMap<usize, Timeline>,
     outages: Vec<Outage>,
     usage: Vec<Usage>,
+    spent: Vec<(usize, Stretch, Spent)>,
     first_packets_ms: Vec<f64>,
     healed_ms: Vec<Option<f64>>,
     troubles: Vec<String>,
@@ -211,6 +214,7 @@ impl Outcome {
             audits: sorted.audits,
             outages: sorted.outages,
             usage: sorted.usage,
+            spent: sorted.spent,
             hosts_sent_mib: sorted.done.into_values().flatten().collect(),
             first_packets_ms: sorted.first_packets_ms,
             healed_ms: sorted.healed_ms,
@@ -245,6 +249,7 @@ impl Sorted {
                 Record::Timeline(it) => drop(all.timelines.insert(it.server, it)),
                 Record::Ending(ending) => all.endings.push(ending),
                 Record::Usage(usage) => all.usage.push(usage),
+                Record::Spent(server, stretch, spent) => all.spent.push((server, stretch, spent)),
                 Record::FirstPacket(ms) => all.first_packets_ms.push(ms),
                 Record::Healed(ms) => all.healed_ms.push(ms),
                 Record::FileSystem(name) => drop(all.file_systems.insert(name)),

@@ -8,6 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 
 use super::api::Api;
+use super::meter::Meter;
 use super::records::Usage;
 use crate::loopback::{self, Signal};
 
@@ -17,6 +18,7 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Process {
     pub api: Api,
     pub data: PathBuf,
+    pub meter: Mutex<Meter>,
     life: Mutex<Life>,
 }
 
@@ -33,6 +35,7 @@ impl Process {
         Self {
             api,
             data,
+            meter: Mutex::default(),
             life: Mutex::new(Life { process, usage: Usage::default(), cpu_seconds: 0.0 }),
         }
     }
@@ -61,10 +64,14 @@ impl Process {
         Some(format!("{status}: {}", lines[lines.len().saturating_sub(3)..].join(" / ")))
     }
 
+    /// There is none while the server is killed.
+    pub fn folder_in_proc(&self) -> Option<PathBuf> {
+        Some(Path::new("/proc").join(self.life.lock().process.id()?.to_string()))
+    }
+
     /// Takes a look, and returns the usage so far. It needs Linux's `/proc`, and is 0 elsewhere.
     pub fn measure(&self) -> Usage {
-        let pid = self.life.lock().process.id();
-        let look = pid.and_then(|pid| look_at(&Path::new("/proc").join(pid.to_string())));
+        let look = self.folder_in_proc().and_then(|folder| look_at(&folder));
         let disk_mib = bytes_in(&self.data) as f64 / MIB;
         let Life { usage, cpu_seconds, .. } = &mut *self.life.lock();
         if let Some(look) = look {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::clients::Household;
 use super::harborline::Weather;
 use super::inbox::Inbox;
+use super::meter::{Spent, Stretch};
 use super::moderation::Audit;
 use super::schedule::Schedule;
 use super::stock::Stock;
@@ -37,6 +38,8 @@ pub enum Record {
     Timeline(Timeline),
     Ending(Ending),
     Usage(Usage),
+    /// What an honest server has spent a stretch of time on.
+    Spent(usize, Stretch, Spent),
     /// How much longer than the planned round trip a handshake with a new host took.
     FirstPacket(f64),
     /// How long after the planned heal this host first got through to the other side.

@@ -63,10 +63,13 @@ impl Outcome {
                     100.0 * share
                 );
             }
+            self.print_phases();
             self.print_file_systems();
             headline.print();
         }
-        println!("{}", self.summary(&headline));
+        let mut summary = self.summary(&headline);
+        self.phase_summary().into_iter().for_each(|(field, value)| summary[field] = value);
+        println!("{summary}");
     }
 
     /// One line for each join and for each user, for plots.
