@@ -156,12 +156,13 @@ fn clients_sync_in_a_storm_and_its_report_notices_each_broken_promise() {
     let folder = folder.path();
     let (code, summary) = storm(&format!("{SMALL} --clients 3 --patience 240 --out out"), folder);
     assert_eq!(code, Some(0), "{summary}");
-    assert_eq!(summary["clients"], 36);
+    assert_eq!(summary["clients"]["users"], 36);
 
     let other_text = |it: &mut Value| set(it, "/household/inboxes/1/fingerprints", json!(1));
     assert_eq!(report_spoilt(folder, other_text)["wrong"], 1);
     let shown_nothing = |it: &mut Value| {
         set(it, "/household/inboxes/0/since_ms", json!(0))?;
+        set(it, "/household/inboxes/0/limited", json!(false))?;
         set(it, "/household/inboxes/0/shown", json!(""))?;
         set(it, "/household/inboxes/0/fingerprints", json!(0))
     };

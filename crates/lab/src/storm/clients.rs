@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::channel::mpsc;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use roomstate_event::EventId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
@@ -41,6 +41,8 @@ pub struct Household {
     pub inboxes: Vec<Inbox>,
     /// Spam that any of its clients was shown too late.
     pub faults: BTreeSet<String>,
+    /// How many of its clients' syncs were `limited`, after their first with the room.
+    pub limited_syncs: usize,
     /// The last refusal that one of them got.
     pub error: Option<String>,
 }
@@ -65,10 +67,15 @@ struct Client {
 
 struct Seen {
     inbox: Inbox,
-    /// After a `limited` answer, an event may come again.
-    was_limited: bool,
+    limited_syncs: usize,
     join_ms: Option<f64>,
     error: Option<String>,
+}
+
+/// What a `limited` answer has left out lies between these tokens.
+struct Gap {
+    from: String,
+    to: String,
 }
 
 #[derive(Deserialize)]
@@ -135,12 +142,7 @@ impl Clients {
                     room_id: room_id.into(),
                     authors: authors.clone(),
                     reads_everything: number == 0 || number == count - 1,
-                    seen: Mutex::new(Seen {
-                        inbox,
-                        was_limited: false,
-                        join_ms: None,
-                        error: None,
-                    }),
+                    seen: Mutex::new(Seen { inbox, limited_syncs: 0, join_ms: None, error: None }),
                 }));
             }
             anyhow::Ok((server, clients))
@@ -182,6 +184,7 @@ impl Clients {
                 joins_ms: clients[1..].iter().map(|it| it.seen.lock().join_ms).collect(),
                 inboxes: recorded.map(|it| it.seen.lock().inbox.clone()).collect(),
                 faults: faults.collect(),
+                limited_syncs: clients.iter().map(|it| it.seen.lock().limited_syncs).sum(),
                 error: clients.iter().find_map(|it| it.seen.lock().error.clone()),
             }
         };
@@ -225,58 +228,64 @@ impl Client {
         self.seen.lock().join_ms = Some(began.elapsed().as_millis() as f64);
     }
 
-    /// Syncs until it is dropped. Messages are due from the first answer that has the room.
+    /// Runs until it is dropped. As in a real client, scrolling back does not hold up the syncs.
     async fn follow(self: Arc<Self>, clock: Clock) {
+        let (found, mut gaps) = mpsc::unbounded();
+        let scrolling = async {
+            while let Some(gap) = gaps.next().await {
+                self.scroll_back(gap, clock).await;
+            }
+        };
+        tokio::join!(self.keep_syncing(found, clock), scrolling);
+    }
+
+    /// Messages are due from the first answer that has the room.
+    async fn keep_syncing(&self, gaps: mpsc::UnboundedSender<Gap>, clock: Clock) {
         let first = format!("{V3}/sync?use_state_after=true&filter={}", escape(SYNC_FILTER));
         let (mut path, mut since) = (first.clone(), None);
         loop {
             let Sync { next_batch, mut rooms } = self.until_answered(&path, None).await;
             if let Some(Room { timeline }) = rooms.join.remove(&self.room_id) {
-                let had_room = self.seen.lock().inbox.since_ms.is_some();
-                self.seen.lock().was_limited |= timeline.limited && had_room;
-                self.note(&timeline.events, clock);
-                let has_gap = timeline.limited && had_room && self.reads_everything;
-                if let Some((from, to)) = timeline.prev_batch.zip(since).filter(|_| has_gap) {
-                    self.scroll_back(from, to, clock).await;
+                let mut seen = self.seen.lock();
+                if timeline.limited && seen.inbox.since_ms.is_some() {
+                    seen.limited_syncs += 1;
+                    let gap = timeline.prev_batch.zip(since).filter(|_| self.reads_everything);
+                    gap.into_iter()
+                        .for_each(|(from, to)| _ = gaps.unbounded_send(Gap { from, to }));
                 }
+                seen.inbox.since_ms.get_or_insert(clock.now_ms());
+                timeline.events.iter().for_each(|it| seen.inbox.sightings.note(&it.content));
+                seen.note_messages(&timeline.events, &self.authors, clock);
             }
             path = format!("{first}&timeout=30000&since={}", escape(&next_batch));
             since = Some(next_batch);
         }
     }
 
-    async fn scroll_back(&self, mut from: String, to: String, clock: Clock) {
+    /// A page may have been read before a ban that a sync has shown since, so it is not checked for spam.
+    async fn scroll_back(&self, Gap { mut from, to }: Gap, clock: Clock) {
         let (room, to, filter) = (escape(&self.room_id), escape(&to), escape(GAP_FILTER));
         loop {
             let query = format!("dir=b&limit=500&filter={filter}&from={}&to={to}", escape(&from));
-            let path = format!("{V3}/rooms/{room}/messages?{query}");
-            let Page { chunk, end } = self.until_answered(&path, None).await;
-            self.note(&chunk, clock);
-            match end {
-                Some(end) if end != from => from = end,
-                _ => return,
+            match self.api.json(&format!("{V3}/rooms/{room}/messages?{query}"), None).await {
+                Ok(Page { chunk, end }) => {
+                    self.seen.lock().note_messages(&chunk, &self.authors, clock);
+                    let Some(end) = end.filter(|end| *end != from) else { return };
+                    from = end;
+                }
+                // A member's tokens can expire when it becomes a resident.
+                Err(error) if error.to_string().starts_with("400: that token has expired") => {
+                    self.seen.lock().inbox.limited = true;
+                    return;
+                }
+                Err(error) => self.rest_after(&error).await,
             }
         }
     }
 
-    fn note(&self, events: &[Event], clock: Clock) {
-        let Seen { inbox, was_limited, .. } = &mut *self.seen.lock();
-        let now_ms = clock.now_ms();
-        inbox.since_ms.get_or_insert(now_ms);
-        for Event { event_id, sender, event_type, content } in events {
-            inbox.sightings.note(content);
-            if let Some(arrival) = self.authors.arrival(event_type, sender)
-                && !(*was_limited && inbox.times_shown(arrival) > 0)
-                && let Ok(id) = event_id.parse::<EventId>()
-            {
-                inbox.note_message(
-                    arrival,
-                    fingerprint(&id, content.text(), ""),
-                    &self.authors,
-                    now_ms,
-                );
-            }
-        }
+    async fn rest_after(&self, error: &anyhow::Error) {
+        self.seen.lock().error = Some(format!("{error:#}"));
+        sleep(RETRY).await;
     }
 
     async fn until_answered<T>(&self, path: &str, body: Option<&str>) -> T
@@ -286,9 +295,22 @@ impl Client {
         loop {
             match self.api.json(path, body.map(String::from)).await {
                 Ok(answer) => return answer,
-                Err(error) => self.seen.lock().error = Some(format!("{error:#}")),
+                Err(error) => self.rest_after(&error).await,
             }
-            sleep(RETRY).await;
+        }
+    }
+}
+
+impl Seen {
+    /// After a `limited` answer, a message may come again.
+    fn note_messages(&mut self, events: &[Event], authors: &Authors, clock: Clock) {
+        for Event { event_id, sender, event_type, content } in events {
+            if let Some(arrival) = authors.arrival(event_type, sender)
+                && (self.limited_syncs == 0 || self.inbox.times_shown(arrival) == 0)
+            {
+                let shown = fingerprint(event_id, content.text(), "");
+                self.inbox.note_message(arrival, shown, authors, clock.now_ms());
+            }
         }
     }
 }

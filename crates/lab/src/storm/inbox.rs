@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,7 +93,7 @@ struct Fields<'a> {
 
 /// Stands for a message as a timeline shows it: its ID, its text and the state before it.
 /// A client is told no state hash, so that is empty.
-pub fn fingerprint(id: &EventId, body: &str, state_hash: &str) -> u64 {
+pub fn fingerprint(id: impl Display, body: &str, state_hash: &str) -> u64 {
     let [a, b, c, d, e, ..]: [u8; 32] = Sha256::digest(format!("{id} {state_hash} {body}")).into();
     // Sums of 40 bits stay exact in any reader of JSON.
     u64::from_be_bytes([0, 0, 0, a, b, c, d, e])

@@ -117,7 +117,11 @@ impl Outcome {
                 "with_kept_words": self.audits.iter().filter(|it| it.has_kept_words).count(),
                 "faulty": BTreeSet::from_iter(self.spam_shown().map(|it| it.0)).len(),
             },
-            "clients": self.households.len() + self.clients_joins().count(),
+            "clients": {
+                "users": self.households.len() + self.clients_joins().count(),
+                "limited_syncs": self.households.values().map(|it| it.limited_syncs).sum::<usize>(),
+                "with_expired_tokens": self.households.values().flat_map(|it| &it.inboxes).filter(|it| it.limited).count(),
+            },
             "file_systems": self.file_systems,
             "joins": self.joins.len(),
             "wrong": self.wrong(),
@@ -184,6 +188,13 @@ impl Outcome {
         let split = self.split.iter().map(Camp::complaint);
         let unmoderated =
             self.spam_shown().map(|(server, fault)| format!("server {server}: {fault}"));
+        let roomless = self.households.values().flat_map(|it| {
+            let error = it.error.as_deref().unwrap_or("nothing was refused");
+            let clients = it.inboxes.iter().zip(["first", "last"]);
+            clients.filter(|(inbox, _)| inbox.since_ms.is_none()).map(move |(_, which)| {
+                format!("the {which} client of server {} never got the room: {error}", it.server)
+            })
+        });
         let shut_out =
             self.households.values().filter(|it| it.joins_ms.contains(&None)).map(|it| {
                 let error = it.error.as_deref().unwrap_or("--patience has run out");
@@ -195,6 +206,7 @@ impl Outcome {
             .chain(troubles)
             .chain(unfinished)
             .chain(shut_out)
+            .chain(roomless)
             .chain(disagreeing)
             .chain(undelivered)
     }
