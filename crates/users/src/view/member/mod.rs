@@ -274,17 +274,18 @@ impl View for MemberView<'_> {
         let earlier = earlier.filter(|it| self.fits(it));
         let (before, end) = (earlier.and_then(|it| it.fed.as_deref()), positions.end as usize);
         // No resident's word on what has changed may decide who reads on.
+        let is_unchanged = before
+            .is_some_and(|it| (&it.state_hash, it.pending_join) == (&state_hash, pending_join));
         match before {
-            Some(it) if (&it.state_hash, it.pending_join) == (&state_hash, pending_join) => {
-                users.clear()
-            }
+            Some(_) if is_unchanged => users.clear(),
             Some(_) => {}
             None => drop(users.insert(self.own_event(self.member.join()).await?.sender().into())),
         }
         let is_own = |key: &Key| key.0 == MEMBER && is_user_of(self.member.own_name(), &key.1);
         let (named, has_holes) = self.keys_at(earlier.map_or(0, |it| it.end)..end, is_own).await?;
         users.extend(named.into_keys().map(|it| it.1));
-        if has_holes || has_gap {
+        // A join can be in a gap, or have reached the timeline on a branch that is only merged now.
+        if has_holes || has_gap || !is_unchanged {
             users.extend(self.member.users_with_joins().await?);
         }
         let had_all_users = !has_holes && before.is_some_and(|it| it.has_all_users);
