@@ -492,8 +492,11 @@ fn a_member_that_is_restarted_without_witnesses_denies_nothing_until_its_room_is
     member.kill();
     let mut member = member.without("--witness").without("--witness").started();
     assert_eq!(member.get(&said).status, 503);
-    for arguments in [&[&*harbor.room][..], &[&harbor.room, "--undo"]] {
-        assert_eq!(crate::deleting::delete_room(&member, arguments), Some(0));
+    // No witness is left to say that it has this server's message.
+    assert_eq!(crate::deleting::delete_room(&member, &[&harbor.room]), Some(2));
+    assert_eq!(member.get(&said).status, 503);
+    for option in ["--force", "--undo"] {
+        assert_eq!(crate::deleting::delete_room(&member, &[&harbor.room, option]), Some(0));
     }
     member.kill();
     member.start();
