@@ -15,3 +15,6 @@ Two templates count as the same place whatever the user says in them, so a new n
 **Cost.** A name that the room's policy server refuses now stands in a join without that server's signature, as it does in a join from Synapse. A join saves two writes of the account and one event.
 
 **What failed.** Sending the name later only moves the moment.
+
+**What remains.** With the name in the first join, whoever had registered a lost account's name could write into that account's rooms (`lost-name-s-new-account-writes-nothing-into-its-rooms`).
+So an account that is made after an accepted loss joins another server's room without a name or a reason, and its name follows once the room has cleared it. That event can still cross a kick.

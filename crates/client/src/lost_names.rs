@@ -121,6 +121,14 @@ async fn edit_probation(
     Ok(())
 }
 
+/// Whether an account is on probation, and a room has yet to show that its name is its own.
+pub(crate) fn is_uncleared_in(api: &Api, user: &str, room_id: &RoomId) -> bool {
+    let is_uncleared = |it: &Probation| !it.cleared.contains(room_id);
+    api.accounts
+        .table
+        .read(|it| it.get(user).and_then(|it| it.probation.as_ref()).is_some_and(is_uncleared))
+}
+
 /// Refuses a join that would take up an invite or a power from before its account.
 pub(crate) async fn require_no_older_invite(
     api: &Api,
