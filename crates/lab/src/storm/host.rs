@@ -14,13 +14,14 @@ use super::clients::Clients;
 use super::clock::Clock;
 use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
-use super::inbox::{Inbox, Readers};
-use super::meter::{Stretch, keep_reading};
+use super::inbox::Inbox;
+use super::meter::Stretch;
 use super::moderation::{Audit, present_token};
 use super::network::Network;
 use super::observe::{Observer, Scribes};
 use super::probe::Prober;
 use super::process::{Process, sent_by_machine_mib};
+use super::readers::Readers;
 use super::records::{Current, Ending, Goals, Record, Recorder, Usage};
 
 /// The time for gossip links to form, which residents have had for long when a real storm comes.
@@ -36,6 +37,9 @@ const OBEYING: Duration = Duration::from_secs(10);
 const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 /// A newcomer's meter is read from this long before its arrival.
 const METER_LEAD_MS: f64 = 2_000.0;
+const METER_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause after a round of readings is so many times as long, so that they disturb little.
+const METER_REST: u32 = 9;
 const CURRENT: &str = "state?inline=false";
 
 pub struct Host<'a> {
@@ -358,4 +362,23 @@ impl Host<'_> {
             }
         }
     }
+}
+
+/// Reads the fleet's meters until the result is dropped.
+fn keep_reading(fleet: &Arc<Fleet>, clock: Clock) -> mpsc::Sender<()> {
+    let ((reading, is_over), fleet) = (mpsc::channel(), Arc::downgrade(fleet));
+    std::thread::spawn(move || {
+        let mut pause = Duration::ZERO;
+        while is_over.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {
+            let began = Instant::now();
+            for process in fleet.upgrade().iter().flat_map(|it| it.values()) {
+                if process.meter.lock().is_due(clock.now_ms()) {
+                    let folder = process.folder_in_proc();
+                    process.meter.lock().read(clock.now_ms(), folder.as_deref());
+                }
+            }
+            pause = METER_INTERVAL.max(METER_REST * began.elapsed());
+        }
+    });
+    reading
 }

@@ -5,17 +5,8 @@ use std::ffi::OsString;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-
-use super::clock::Clock;
-use super::fleet::Fleet;
-
-const INTERVAL: Duration = Duration::from_millis(50);
-/// The pause after a round of readings is so many times as long, so that they disturb little.
-const REST: u32 = 9;
 
 /// The time that all threads of a server have spent, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,25 +49,6 @@ struct Thread {
     is_on_disk: bool,
 }
 
-/// Reads the fleet's meters until the result is dropped.
-pub fn keep_reading(fleet: &Arc<Fleet>, clock: Clock) -> mpsc::Sender<()> {
-    let ((reading, is_over), fleet) = (mpsc::channel(), Arc::downgrade(fleet));
-    std::thread::spawn(move || {
-        let mut pause = Duration::ZERO;
-        while is_over.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {
-            let began = Instant::now();
-            for process in fleet.upgrade().iter().flat_map(|it| it.values()) {
-                if process.meter.lock().is_due(clock.now_ms()) {
-                    let threads = process.folder_in_proc().map(|it| threads_of(&it));
-                    process.meter.lock().add(clock.now_ms(), threads.unwrap_or_default());
-                }
-            }
-            pause = INTERVAL.max(REST * began.elapsed());
-        }
-    });
-    reading
-}
-
 impl Meter {
     /// What was spent in this span of the storm, as far as the readings cover it. The time between
     /// two readings counts as evenly spent.
@@ -96,7 +68,12 @@ impl Meter {
         (sum.wall_ms > 0.0).then_some(sum)
     }
 
-    fn is_due(&self, now_ms: f64) -> bool {
+    /// Takes a reading of the process with this folder in `/proc`, which a killed server lacks.
+    pub fn read(&mut self, now_ms: f64, process: Option<&Path>) {
+        self.add(now_ms, process.map(threads_of).unwrap_or_default());
+    }
+
+    pub fn is_due(&self, now_ms: f64) -> bool {
         let last_ms = self.readings.last().map_or(0.0, |it| it.wall_ms);
         self.wanted_ms.start <= now_ms && last_ms < self.wanted_ms.end
     }

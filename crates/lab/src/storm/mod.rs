@@ -3,7 +3,7 @@
 //! 1. `harborline` draws a `schedule`, `lists` and `defaults` may change it, and `cast` gives its
 //!    servers names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
-//!    newcomer's user keeps an `inbox`, as its `clients` do.
+//!    newcomer's timeline has one of the `readers`, which keeps an `inbox`, as its `clients` do.
 //!    On one machine, a `network` of `proxies` stands in for the distances and the partition.
 //!    A `moderator` bans spammers, and `moderation` checks what each server shows of them.
 //! 3. `outcome` checks all records against the `oracle`, and `report`, `headline` and `delivery`
@@ -37,6 +37,7 @@ mod probe;
 mod process;
 mod proxies;
 mod reach;
+mod readers;
 mod records;
 mod report;
 pub(crate) mod schedule;
