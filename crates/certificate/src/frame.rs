@@ -73,7 +73,7 @@ pub struct SealedEvent {
 
 /// An event's signatures, as a resident has given them. Nothing proves them, so they are kept apart
 /// from the event, and serve only to [pass it on](SealedEvent::signed_copy).
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UncheckedSignatures(Vec<(String, String, [u8; 64])>);
 
 /// What a frame has proven.

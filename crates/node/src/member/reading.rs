@@ -133,7 +133,7 @@ impl Member {
     }
 
     /// The same, also for the events that only the rules need whole. A client needs the create event too.
-    /// The redaction itself is not known if it is [an old one](super::old_redactions).
+    /// The redaction itself is not known if it came before the join.
     pub async fn redactions_for_users(
         &self,
         mut events: Vec<Pdu>,

@@ -136,18 +136,23 @@ impl Target {
         outcome
     }
 
-    /// A frame may leave events out or blank them. A shorter one may also hide more.
+    /// A frame may leave events out or blank them. A shorter one may also hide more. A member only passes
+    /// the signatures on, so other ones fail here as they would at the server that gets them.
     fn check_frame(&self, bytes: &[u8]) -> Result<(), Invalid> {
         let (create, state_hash) = (&self.create, self.truth.state_hash);
         let context = frame::Context { create, state_hash, age: Age::New };
+        let mut outcome = Ok(());
         for event in frame::verify(bytes, context, &self.checkpoint.seals)?.events {
             let truth = self.timeline.iter().find(|it| it.pdu.id() == event.pdu.id());
             let truth = truth.expect("the frame has an invented event");
             assert_eq!(event.record.seal(), truth.record.seal());
             assert!(!event.pdu.is_whole() || event.pdu.content() == truth.pdu.content());
             assert!(truth.is_shown || !event.is_shown);
+            if event.signatures != truth.signatures {
+                outcome = Err(Invalid::WrongAnswer);
+            }
         }
-        Ok(())
+        outcome
     }
 
     fn check_signed(&self, signed: &Signed) -> Result<(), Invalid> {
