@@ -73,6 +73,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [backlog.md](backlog.md): a pull that does not wait for the disk, far states on four threads, and what still misses its target.
 - [where-a-heal-waits.md](where-a-heal-waits.md): a heal's timeline, six causes outside the hashing, and an overlay for the tries that lost.
 - [stage-3.md](stage-3.md): fetching the history in idle time, and strict batches of signatures.
+- [hearsay-without-the-wait.md](hearsay-without-the-wait.md): checking a stapled key while the join's next round trip is under way.
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.
 - [committer.md](committer.md): fsyncs, templates and repeated questions off the room's thread, and what that costs one core.
@@ -81,6 +82,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 ## Member servers
 
 - [members.md](members.md): taking part in a room by checking proofs.
+- [checked-moves.md](checked-moves.md): a member that counts its witnesses' marks and judges nothing, and what its model changed.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
 - [policy-servers.md](policy-servers.md): asking a room's policy server off the room's thread, and only when somebody reads.
@@ -93,6 +95,8 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 ## Storage and replicas
 
 - [store.md](store.md): SQLite or redb, and how many files.
+- [tables.md](tables.md): one declared list of tables, which deletions and copies walk.
+- [uncallable-residents.md](uncallable-residents.md): residents that can call out, and cannot be called.
 - [idle-rooms.md](idle-rooms.md): unloading idle rooms without races, and comparing all of them in one exchange.
 - [quiet-rooms.md](quiet-rooms.md): a member of thousands of rooms asks each witness once, and has no feed for the quiet ones.
 - [feed-rounds.md](feed-rounds.md): rounds that start at once, within a budget, and finding a feeder in a partition.
@@ -147,6 +151,11 @@ These are in the order in which they happened.
 - [slow-servers.md](slow-servers.md): timeouts that let in what Synapse lets in, and remembering delegations.
 - [synapse-module.md](synapse-module.md): making forks cheap and joins verified inside an unmodified Synapse.
 - [race.md](race.md): timing joins against Synapse fairly.
+- [joins-that-never-end.md](joins-that-never-end.md): whom a join through a Matrix server asks for the history, and when it gives up.
+- [carrier.md](carrier.md): delivering events whose parents Synapse has purged.
+- [confirming-deliveries.md](confirming-deliveries.md): confirming in batches that a Matrix server has our events.
+- [checking-a-source.md](checking-a-source.md): which of a source's entries are checked, and the versions that lifted honest bans.
+- [redacted-power-levels.md](redacted-power-levels.md): why no verdict follows Synapse under redacted power levels.
 - [across-gaps.md](across-gaps.md): assumptions in the one history, and following a named server across gaps.
 - [what-an-assumption-may-do.md](what-an-assumption-may-do.md): four rules that close six faults of rooms which have crossed a gap.
 - [attestations.md](attestations.md): what a witness signs beyond a gap, what that costs, and why members cannot use it yet.
@@ -969,3 +978,130 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A kick during an acceptance got 503](bugs/a-kick-during-an-acceptance-got-503.md).
 - [Another server's refusal ended the join of a room that was made here](bugs/a-stranger-s-refusal-ended-a-local-join.md).
 - [A second user who was kicked behind a gap cannot join again](bugs/a-second-kicked-user-cannot-join-again.md).
+- [A client and an export kept a blank message after its redaction had failed](bugs/a-client-kept-a-blank-message.md).
+- [A client kept invites and rooms that had gone with a disk](bugs/a-client-kept-rooms-that-went-with-a-disk.md).
+- [A client's join that a crash had cut short was never finished](bugs/a-client-s-interrupted-join-was-never-finished.md).
+- [A confirmed decline was never made](bugs/a-confirmed-decline-was-never-made.md).
+- [The import of a continued export served redacted words again](bugs/a-continued-export-brought-redacted-words-back.md).
+- [After a clock was corrected, a member lacked a ban and said `stale: false`](bugs/a-corrected-clock-hid-a-missing-ban.md).
+- [A create event that was posted during a recovery was forgotten](bugs/a-create-event-that-was-posted-during-a-recovery-was-forgotten.md).
+- [A crossing by hand merged a message from behind the gap, and undid an invite on Synapse](bugs/a-crossing-by-hand-merged-a-message-from-behind-the-gap.md).
+- [A damaged or outdated signing key overwrote the sound copy in the notes](bugs/a-damaged-key-destroyed-its-sound-copy.md).
+- [A decline that the policy server refused got 200](bugs/a-decline-that-the-policy-server-refused-got-200.md).
+- [The record of a deleted room's join came back from a replica](bugs/a-deleted-room-s-join-comes-back.md).
+- [`delete-room` destroyed undelivered events after a move, a replaced machine, or on a witness](bugs/a-deletion-destroyed-events-whose-receivers-were-unknown.md).
+- [`delete-room` destroyed a message that was acknowledged while it ran](bugs/a-deletion-did-not-count-a-racing-send.md).
+- [`delete-room` took the word of a server that no longer held the room](bugs/a-deletion-took-the-word-of-a-server-without-the-room.md).
+- [The event with a newcomer's display name undoes a kick](bugs/a-display-name-undoes-a-kick.md).
+- [An event that a member's `/sync` gave twice was not seen again](bugs/a-doubled-event-in-sync-was-not-repeated.md).
+- [The folder of a restore drill passed for current, if its loss was accepted](bugs/a-drill-s-folder-passed-for-current.md).
+- [A failed fsync at the end of a backup set an intact room aside as damaged](bugs/a-failure-after-a-backup-passed-for-damage.md).
+- [After its last user had left a world-readable room, a member's pages lacked messages](bugs/a-former-member-lost-messages-of-a-readable-room.md).
+- [A full disk of the notes cost the new signing key](bugs/a-full-disk-cost-the-new-signing-key.md).
+- [A reader never got a message whose ban had lost before its member became a resident](bugs/a-handover-forgot-a-member-s-hidden-messages.md).
+- [A refused send without a `txn_id` was doubled once the member had become a resident](bugs/a-handover-forgot-a-refused-request.md).
+- [A member made two events under one `txn_id` if its client hung up](bugs/a-hang-up-let-a-member-make-two-events-under-one-transaction.md).
+- [A join that cannot be finished stays listed, and gives 503](bugs/a-join-that-cannot-be-finished-stays-listed.md).
+- [A join that went with its only holder's disk gave 503 for good](bugs/a-join-that-its-holder-had-lost-gave-503-for-good.md).
+- [A client's join whose only contact lost its disk was never finished](bugs/a-join-whose-contact-was-wiped-was-never-finished.md).
+- [A knock hid a kick from `/sync`](bugs/a-knock-hid-a-kick-from-sync.md).
+- [A member's leave that lost to a kick gave its user 503 for good](bugs/a-leave-that-lost-to-a-kick-left-a-member-waiting.md).
+- [A lie about a merge beyond a certificate's limits convicts nobody](bugs/a-lie-about-a-large-merge-convicts-nobody.md).
+- [A locked account's join got 403, and was made](bugs/a-locked-account-s-join-got-403-and-was-made.md).
+- [A replica vouched for records that it had given up before its upgrade](bugs/a-loss-accepted-before-an-upgrade-was-forgotten.md).
+- [A server that lost its folder and its notes denied a room that it had made without its replica](bugs/a-lost-machine-denied-a-room-that-no-replica-knew.md).
+- [A banned user's join got 502 if a contact was only a member](bugs/a-member-among-the-contacts-turned-a-refusal-into-502.md).
+- [A member denied an event that waited in the room which it was fetching](bugs/a-member-denied-an-event-in-the-room-that-it-was-fetching.md).
+- [A member gave 404 for a message that was redacted before its join](bugs/a-member-denied-an-old-redacted-message.md).
+- [A member gave 404 for a message that it had just acknowledged](bugs/a-member-denied-its-user-s-own-message.md).
+- [A member falls silent once its witnesses have crossed a gap](bugs/a-member-falls-silent-beyond-a-gap.md).
+- [A member passed other servers' events on to a banned witness](bugs/a-member-passed-events-on-to-a-banned-witness.md).
+- [A member's second message passed its witness's guard at a gap, and undid a join on Synapse](bugs/a-member-s-second-message-passes-the-guard-at-a-gap.md).
+- [A member showed the reason of a redacted invite](bugs/a-member-showed-a-redacted-invite.md).
+- [A message that counted again was in the pages, and in no sync](bugs/a-message-that-counted-again-was-never-synced.md).
+- [After a move, a room without notaries took new events under a retired key](bugs/a-move-forgot-retired-keys.md).
+- [A move forgot the target of a redaction that was itself redacted](bugs/a-move-forgot-the-target-of-a-redacted-redaction.md).
+- [After a move as events, a stranger registered a name that had stayed behind](bugs/a-move-gave-a-stranger-a-name.md).
+- [A new display name missed a room that was being joined](bugs/a-new-name-missed-a-room-that-was-being-joined.md).
+- [A new resident kept redacted words in its member's outbox](bugs/a-new-resident-kept-its-outbox.md).
+- [A new resident's timeline did not say `limited`, and gave events twice](bugs/a-new-resident-s-timeline-hid-a-hole.md).
+- [`createRoom` got 200, and its invite was never made](bugs/a-new-room-s-invite-was-dropped.md).
+- [A redaction brought a member's late message a second time](bugs/a-redaction-brought-a-late-message-again.md).
+- [A redaction from within a gap stayed ignored if its sender had left since](bugs/a-redaction-from-within-a-gap-stayed-ignored.md).
+- [A refilled member denied a joined user once its loss was accepted](bugs/a-refilled-member-denied-a-joined-user.md).
+- [A refilled witness never sent Synapse a member's event](bugs/a-refilled-witness-forgot-a-member-s-event-for-synapse.md).
+- [A resident that was removed behind a gap went on while it heard another](bugs/a-removed-resident-went-on-while-it-heard-another.md).
+- [A renewed ban lost to the ban that it renewed, and both were reset](bugs/a-renewed-ban-lost-to-the-ban-that-it-renewed.md).
+- [Following the repairs banned a user whose ban had been lifted](bugs/a-repair-banned-a-user-whose-ban-was-lifted.md).
+- [On a replica, an invited user was told that it had no invite](bugs/a-replica-s-user-could-not-accept-an-early-invite.md).
+- [A replica that had called another out answered from old data when it was out itself](bugs/a-replica-that-had-called-another-out-never-doubted-itself.md).
+- [A replica that was out vouched for quiet rooms, and gave redacted words by `/event`](bugs/a-replica-that-was-out-vouched-for-quiet-rooms.md).
+- [A restart during a join dropped the user's display name in that room](bugs/a-restart-dropped-an-owed-display-name.md).
+- [A replica that was down went on refusing a room that had been joined again](bugs/a-restart-forgot-to-tell-a-replica-of-a-new-join.md).
+- [A restarted resident handed out words whose redaction it held](bugs/a-restarted-resident-handed-out-redacted-words.md).
+- [A retired key still serves a thief who has a server in the room](bugs/a-retired-key-serves-a-thief-in-the-room.md).
+- [Without a `txn_id`, a retry that timed out made the next one a second event](bugs/a-retry-that-timed-out-made-the-next-one-a-second-event.md).
+- [Just after a start, a returning user's join was judged by the copy from before its leave](bugs/a-returning-user-s-join-was-judged-by-the-old-copy.md).
+- [A server that had left a room kept its last events to itself](bugs/a-server-that-had-left-kept-its-last-events.md).
+- [Forty seconds offline made a default member fetch the whole history](bugs/a-short-outage-made-every-member-a-resident.md).
+- [A source forged power levels in our own user's name](bugs/a-source-forged-our-user-s-power-levels.md).
+- [A retired key signed requests again if its old document was stapled to them](bugs/a-stapled-document-revived-a-retired-key.md).
+- [A start on a disk without a free inode exited with 2, so systemd never tried again](bugs/a-start-without-a-free-inode-was-never-tried-again.md).
+- [A state that was assumed by hand replaced a join rule that nobody had got](bugs/a-state-assumed-by-hand-replaced-our-join-rule.md).
+- [A state reset looked like a ban that a restart had forgotten](bugs/a-state-reset-looked-like-a-forgotten-ban.md).
+- [A stop and a lost disk ended the renewal of a moderator's bans](bugs/a-stop-and-a-lost-disk-ended-a-renewal.md).
+- [A stranger can keep rooms loaded until no other opens](bugs/a-stranger-keeps-rooms-loaded.md).
+- [After two of three replicas were down, the third refuses reads until both are back](bugs/a-surviving-replica-waited-for-both-others.md).
+- [A repeated invite got 200, and a Synapse's user was never shown it](bugs/a-synapse-passed-over-a-repeated-invite.md).
+- [A test killed a join before its last early chunk had come](bugs/a-test-killed-a-join-before-its-last-early-chunk.md).
+- [A user could not leave a room whose history never came](bugs/a-user-could-not-leave-a-room-with-purged-history.md).
+- [A user whom Synapse had kicked out of sight could not join again](bugs/a-user-whom-synapse-had-kicked-could-not-join-again.md).
+- [A room without notaries stops at the key of a newcomer that has vanished](bugs/a-vanished-newcomer-stops-a-room-without-notaries.md).
+- [A resident that has vanished holds up a restore](bugs/a-vanished-resident-holds-up-a-restore.md).
+- [A redaction that waited behind a gap hid nothing](bugs/a-waiting-redaction-hid-nothing.md).
+- [A room that was moved whole waited for a vanished resident, if the new folder had the old path](bugs/a-whole-import-in-the-old-place-needed-the-operator.md).
+- [A room that was withheld from a new account never came to its client](bugs/a-withheld-room-never-came-to-a-new-account.md).
+- [A resident that was down during `keys appoint` never learnt of the new notary](bugs/an-appointment-missed-a-resident-that-was-down.md).
+- [`audit` named no damage after an invite under redacted power levels](bugs/an-audit-named-no-damage-after-an-invite-under-redacted-levels.md).
+- [An audit took a removed key for damage](bugs/an-audit-took-a-removed-key-for-damage.md).
+- [An earlier leave kept a member from passing a vanished ban on](bugs/an-earlier-leave-kept-a-vanished-ban-from-a-witness.md).
+- [A moved server that was started too early left the old folder current for good](bugs/an-early-start-left-a-moved-folder-current.md).
+- [An explanation blamed an event that both branches share](bugs/an-explanation-blamed-a-shared-event.md).
+- [A replica's export lacked acknowledged events in the first 30 seconds of a cut](bugs/an-export-lacked-events-early-in-a-cut.md).
+- [A room that was idle when the notes moved had no note of its residents](bugs/an-idle-room-got-no-note-of-its-residents.md).
+- [An invite from another server lost its content](bugs/an-invite-from-another-server-lost-its-content.md).
+- [An invited user's `/sync` kept the redacted reason of its invite](bugs/an-invite-s-preview-kept-its-redacted-reason.md).
+- [After the upgrade, an old deletion destroyed a room that had been restored and used since](bugs/an-old-deletion-destroyed-a-room-restored-before-the-upgrade.md).
+- [After a move, a stranger took a lost account's invite](bugs/an-older-invite-opened-a-room-to-a-stranger.md).
+- [Before version 12, nobody new can join a room whose maker has lost its key](bugs/an-older-room-cannot-be-joined-once-its-maker-has-lost-its-key.md).
+- [A join through Synapse forgot that it was meant to make a member](bugs/an-unproven-join-forgot-that-it-was-meant-as-a-member.md).
+- [An upgrade after a rollback deleted a room that was in use, or brought a deleted one back](bugs/an-upgrade-after-a-rollback-deleted-a-room-in-use.md).
+- [Events whose parents Synapse had purged never arrived](bugs/events-whose-parents-synapse-had-purged-never-arrived.md).
+- [HTTP/2 within QUIC multiplied a connection's limits](bugs/http2-within-quic-multiplied-the-limits.md).
+- [A key file whose lines were joined lost its appointment](bugs/joined-lines-hid-a-key-s-appointment.md).
+- [A member showed a message that evades a mute, if the power levels changed again](bugs/later-power-levels-excused-a-muted-message.md).
+- [Servers that joined later showed the words of redacted invites](bugs/later-servers-showed-redacted-invites.md).
+- [One server's 404 outweighed residents that were catching up](bugs/one-404-outweighed-residents-that-were-catching-up.md).
+- [A member took three notaries of one family for a spare](bugs/one-family-of-notaries-passed-for-a-spare.md).
+- [One far parent had thousands of abandoned merges worked out](bugs/one-far-parent-revived-abandoned-merges.md).
+- [One lying resident got spam past a member's policy server](bugs/one-resident-got-spam-past-a-member-s-policy-server.md).
+- [One user's leave made the server forget another user's unverified join](bugs/one-user-s-leave-forgot-another-s-join.md).
+- [Other servers' retry hints were dropped](bugs/other-servers-retry-hints-were-dropped.md).
+- [After a sync that said `unavailable`, paging back to its token left messages out](bugs/pages-stopped-short-after-an-unavailable-sync.md).
+- [A quick decline of a Synapse's invite was dropped, and a quick acceptance refused](bugs/quick-answers-to-a-synapse-s-invite-failed.md).
+- [Replicas that each lost their machine in turn left their rooms without a notary](bugs/replicas-that-were-lost-in-turn-left-no-notary.md).
+- [Requests that a member had not finished at its handover were doubled, refused or never answered](bugs/requests-at-a-handover-were-doubled-or-refused.md).
+- [Several residents together overfill Synapse's inbox, and their messages stay outliers](bugs/residents-together-overfill-synapse-s-inbox.md).
+- [A snapshot from before the upgrade passed for a rollback, and a deleted room came back](bugs/rows-came-back-before-an-old-disk-was-noticed.md).
+- [Synapse could not page back behind five members](bugs/synapse-could-not-page-back-behind-five-members.md).
+- [`/sync` gave an event after its descendants, without `limited`](bugs/sync-gave-late-events-without-limited.md).
+- [The alert `NoNotaryInReach` did not end when the notary was back](bugs/the-alert-for-a-missing-notary-never-ended.md).
+- [The first start after an upgrade retired the key, if it lacked `--signing-key`](bugs/the-first-upgraded-start-without-the-key-s-flag-retired-the-key.md).
+- [The inspector gave a damaged database the all-clear](bugs/the-inspector-gave-a-damaged-database-the-all-clear.md).
+- [The module joined unverified through its only witness](bugs/the-module-joined-unverified-through-its-only-witness.md).
+- [A server that asked to be a member of a room of Synapses could never send](bugs/the-only-resident-beside-synapse-could-not-talk.md).
+- [After a folder was copied to a new disk, the original still passed for current](bugs/the-original-of-a-copied-folder-passed-for-current.md).
+- [The simulation blamed a removed member for refusing a later event's state](bugs/the-simulation-blamed-a-removed-member-s-refusal.md).
+- [A stranger's two keys split a room without notaries](bugs/two-keys-split-a-room-without-notaries.md).
+- [Two refills in a row lost the judgement of a redaction](bugs/two-refills-in-a-row-lost-a-judgement.md).
+- [A banned server's withheld content kept a room loaded](bugs/withheld-content-kept-a-room-loaded.md).

@@ -8,7 +8,7 @@
 
 **Fix.** None is possible without bringing that bug back. The rooms cannot be on the server, since they are needed just when its disk is gone. And the earlier program takes nothing that could carry them: only leading zeros and the case of eight hex digits are free, and one room ID has 256 bits.
 
-**Test.** The scenario `sync-token-outlasts-a-rollback` is expected to fail.
+**Test.** None any more. That program refuses a folder of store format 7, so such a rollback cannot happen, and its scenario is deleted.
 
 **Cost.** After a rollback, each client has to sync afresh.
 

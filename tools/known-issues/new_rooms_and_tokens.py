@@ -1,13 +1,8 @@
 """Where one server's word, or a redaction that only waits, still decides; and what a client's failed request leaves behind."""
-import os
 import time
 
-from lib.clients import TOKEN, Person, homeserver
-from lib.federation import (
-    HONEST,
-    start_all,
-)
-from lib.operating import Operated
+from lib.clients import Person, homeserver
+from lib.federation import start_all
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 WORDS = "the owner's words"
@@ -53,23 +48,7 @@ def new_room_is_not_an_old_one_with_its_history():
     require("the secret" not in str(cy.scroll(new)), "createRoom has answered with the used room, and the invited user reads its history")
 
 
-def sync_token_outlasts_a_rollback():
-    """A client syncs, and the operator goes back to the previous release. Its token must still work. In the control it only restarts."""
-    with set_up():
-        os.environ["ROOMSTATE_OLD_BIN"] = os.environ["ROOMSTATE_FORMAT_6_BIN"]
-        server = Operated("A")
-        server.flags += [f"--set=client.listen={HONEST}:{server.client_port}", f"--set=client.registration_token={TOKEN}"]
-        ada = Person(server.start(), "ada")
-        ada.create()
-        ada.sync()
-        server.stop()
-        server.is_old = not CONTROL
-        server.start()
-    ada.sync()
-
-
 run([
-    sync_token_outlasts_a_rollback,
     room_can_be_made_although_an_invited_user_s_server_is_gone,
     new_room_is_not_an_old_one_with_its_history,
 ])
