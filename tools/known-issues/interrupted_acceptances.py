@@ -2,8 +2,8 @@
 import threading
 import time
 
-from lib.clients import Person, accept_loss, homeserver
-from lib.federation import Server, escape, require_alike, start_all
+from lib.clients import Person, accept_loss, delete, homeserver
+from lib.federation import Server, escape, in_room, require_alike, start_all
 from lib.members import Front, Links
 from lib.replicas import Machine
 from lib.scenarios import (
@@ -14,6 +14,7 @@ from lib.scenarios import (
     require,
     run,
     set_up,
+    throughout,
     within,
 )
 
@@ -80,4 +81,38 @@ def replica_finishes_a_join_that_its_lost_disk_had_begun():
     eventually(70, lambda: require(bob.sync() and bob.places[room] == "join", f"his client has the room under `{bob.places[room]}`, and A has him joined"))
 
 
-run([leave_after_an_interrupted_join_outlasts_the_contact_s_lost_disk, replica_finishes_a_join_that_its_lost_disk_had_begun])
+@must_hold
+def forgotten_join_stays_gone_after_a_lost_disk():
+    """A contact takes the join of a replica's user, and its answer is lost. The operator has the replica forget that join, and the replica
+    then loses its disk. It must not join the room. In the control it only crashes."""
+    def meddle(endpoint, _, forward):
+        if healed.is_set():
+            return forward() if endpoint in ("history", "log", "packed", "chunk") else None
+        if endpoint == "join" and not taken.is_set():
+            forward(), taken.set()
+        return (503, b"{}") if taken.is_set() else None
+
+    with set_up():
+        links, host, taken, healed = Links(), homeserver("A"), threading.Event(), threading.Event()
+        group = [homeserver(f"R{number}", links=links) for number in (1, 2, 3)]
+        for replica in group:
+            replica.name_as("replica", group)
+        Front(links, server := group[0], host).meddle = meddle
+        start_all([host, *group])
+        ada, bob = Person(host, "ada"), Person(server, "bob")
+        room = ada.create()
+        reply = bob.ask("POST", f"join/{escape(room)}", {}, server_name=host.name)
+        require(reply.status != 200 and ada.membership(room, bob) == "join", f"the join gets {reply}")
+        time.sleep(20)  # By then the replica asks its contact only seldom.
+        delete(server, in_room(room, "join"))
+        server.kill() if CONTROL else server.wipe()
+        healed.set()
+        accept_loss(server.start())
+    throughout(30, lambda: require(server.state(room).status != 200, "the server has joined the room, and holds it"))
+
+
+run([
+    leave_after_an_interrupted_join_outlasts_the_contact_s_lost_disk,
+    replica_finishes_a_join_that_its_lost_disk_had_begun,
+    forgotten_join_stays_gone_after_a_lost_disk,
+], seconds=200)

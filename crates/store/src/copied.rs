@@ -87,7 +87,7 @@ pub fn is_deleted(records: &mut Database, table: Table, key: &[u8]) -> io::Resul
 }
 
 /// The keys of our own rows of a table that are remembered as deleted.
-pub(crate) fn deleted_keys(records: &mut Database, table: Table) -> io::Result<Vec<Vec<u8>>> {
+pub fn deleted_keys(records: &mut Database, table: Table) -> io::Result<Vec<Vec<u8>>> {
     let rows = stamped_rows(records, ROW_VERSIONS)?.into_iter();
     Ok(rows.filter(|it| it.is_deleted && it.is_in(table)).map(|it| it.key).collect())
 }

@@ -21,6 +21,7 @@ use roomstate_store::tables;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::client_joins::{end_attempts, has_ended_attempt};
 use super::{Error, json_body};
 use crate::Server;
 
@@ -178,9 +179,18 @@ pub(super) async fn forget_join(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
 ) -> Result<Json<serde_json::Value>, MatrixError> {
-    let forgotten = server.joins.forget(&room_id).await;
+    // A client's attempt would begin the join anew, also one that a replica hands back.
+    let id = room_id.clone();
+    let had_attempts = server.records().run(move |it| end_attempts(it, &id)).await?;
+    let forgotten = match server.joins.forget(&room_id).await {
+        Err(JoinError::NotFound) if had_attempts => Ok(()),
+        forgotten => forgotten,
+    };
     // An earlier request may have been refused for want of a copy.
-    let was_stored = move |it: &mut _| copied::is_deleted(it, tables::JOINS, room_id.as_bytes());
+    let was_stored = move |it: &mut _| {
+        Ok(copied::is_deleted(it, tables::JOINS, room_id.as_bytes())?
+            || has_ended_attempt(it, &room_id)?)
+    };
     if server.records().run(was_stored).await? {
         super::copy_decision(&server, None).await?;
     }

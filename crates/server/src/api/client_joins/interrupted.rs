@@ -238,6 +238,25 @@ impl Attempt {
     }
 }
 
+/// Ends all attempts to join a room, and says whether there were any.
+pub(crate) fn end_attempts(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
+    let keys = records.keys_under(CLIENT_JOIN_ATTEMPTS, &key_prefix(room_id))?;
+    keys.iter().try_for_each(|key| copied::delete(records, CLIENT_JOIN_ATTEMPTS, key))?;
+    Ok(!keys.is_empty())
+}
+
+/// Whether an attempt to join a room is remembered as ended. The replicas may have yet to learn that.
+pub(crate) fn has_ended_attempt(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
+    let prefix = key_prefix(room_id);
+    let ended = copied::deleted_keys(records, CLIENT_JOIN_ATTEMPTS)?;
+    Ok(ended.iter().any(|key| key.starts_with(&prefix)))
+}
+
+/// What the [`key`] of each attempt to join a room begins with.
+fn key_prefix(room_id: &RoomId) -> Vec<u8> {
+    format!("[{},", serde_json::json!(room_id)).into()
+}
+
 fn key(room_id: &RoomId, user: &str) -> Vec<u8> {
     serde_json::json!([room_id, user]).to_string().into()
 }

@@ -19,6 +19,7 @@ use roomstate_store::copied::Row;
 use roomstate_users::JoinBasis;
 
 use self::interrupted::Attempt;
+pub(super) use self::interrupted::{end_attempts, has_ended_attempt};
 use super::members::{note_return, removers_of};
 use super::rooms::send_event;
 use crate::Server;
