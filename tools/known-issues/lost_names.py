@@ -2,6 +2,7 @@
 from lib import clients
 from lib.clients import Person, accept_loss, become_member, homeserver
 from lib.federation import escape, patiently, start_all
+from lib.replicas import launch_with_clock
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 LEVELS = "m.room.power_levels"
@@ -87,9 +88,36 @@ def member_gives_no_stranger_the_power_of_a_lost_name():
     require_no_older_power(is_member=True)
 
 
+def require_closed_under_a_slow_clock(has_joined):
+    with set_up():
+        start_all([a := homeserver("A"), b := homeserver("B")])
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        room = bob.create(preset="private_chat", invite=[ada.id])
+        require(within(20, lambda: room in ada.sync()["invite"]), "the invite does not arrive")
+        has_joined and ada.join(room, b)
+        bob.say(room, "secret")
+        a.launch = lambda: launch_with_clock(a, "+0" if CONTROL else "-5m")
+        stranger = register_after_a_loss(a, is_given_back=False)
+    patiently(20, lambda: stranger.ask("POST", f"join/{escape(room)}", {}, server_name=b.name))
+    require(b"secret" not in patiently(20, lambda: stranger.ask_in(room, "GET", "messages", dir="b")).body, "the stranger reads the closed room")
+
+
+def slow_clock_gives_no_stranger_the_room_of_a_lost_name():
+    """Ada joins Bob's closed room. Her server loses its disk, and comes back with a clock that is five minutes behind. A stranger
+    registers her name, and must not read that room. In the control the clock is right."""
+    require_closed_under_a_slow_clock(has_joined=True)
+
+
+def slow_clock_gives_no_stranger_the_invite_of_a_lost_name():
+    """The same where Ada has only been invited."""
+    require_closed_under_a_slow_clock(has_joined=False)
+
+
 run([
     refused_join_of_a_locked_account_is_not_made,
     room_with_an_older_power_is_in_sync,
     resident_gives_no_stranger_the_power_of_a_lost_name,
     member_gives_no_stranger_the_power_of_a_lost_name,
+    slow_clock_gives_no_stranger_the_room_of_a_lost_name,
+    slow_clock_gives_no_stranger_the_invite_of_a_lost_name,
 ], seconds=200)

@@ -24,6 +24,14 @@ from lib.members import Links
 from lib.scenarios import FOLDER, execute, program, require, set_up, spawn, within
 
 
+def launch_with_clock(server, offset):
+    """It needs `faketime`. The offset is such as "+1h"."""
+    library = execute("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
+    clock = {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    with open(server.log, "ab") as log:
+        server.process = spawn([program("roomstate"), "serve", *server.flags], stdout=log, stderr=log, env=os.environ | clock)
+
+
 class Machine(Server):
     """A server whose `age_notes` have a folder of their own, so that they can be lost with it."""
 
@@ -40,12 +48,8 @@ class Machine(Server):
         super().launch()
 
     def launch_with_clock(self, offset):
-        """It needs `faketime`. The offset is such as "+1h"."""
         self.notes.mkdir(exist_ok=True)
-        library = execute("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
-        clock = {"LD_PRELOAD": library, "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
-        with open(self.log, "ab") as log:
-            self.process = spawn([program("roomstate"), "serve", *self.flags], stdout=log, stderr=log, env=os.environ | clock)
+        launch_with_clock(self, offset)
 
     def stop(self):
         self.process.terminate()
