@@ -61,4 +61,30 @@ def handover_tells_of_a_ban_that_has_lost_meanwhile():
     require(message in reader.read() or reader.was_limited, "the reader gets neither the message nor `limited`")
 
 
-run([handover_tells_of_a_ban_that_has_lost_meanwhile])
+@must_hold
+def late_redaction_comes_once_after_a_handover():
+    """A redaction waits for busy witnesses, and comes late. The member then becomes a resident. A reader that was behind must get
+    it once, and so must one that had passed it while it was hidden. In the control the witnesses answer at once."""
+    room, is_busy = Room(), False
+    with set_up():
+        room.set_levels(users={room.witnesses[1].user: 50}), room.settle()
+        member = room.newcomer()
+        for it in room.witnesses:
+            Front(room.links, member, it).meddle = lambda asked, *_: (503, b"{}") if is_busy and asked in ("kicks", "shown") else None
+        room.let_in(member)
+        room.await_shown(member, target := room.others[0].say(room.id))
+        behind, between, ahead = (Reader(member, room.id) for _ in range(3))
+        is_busy = not CONTROL
+        require_alike(room.residents, room.id, redaction := room.witnesses[1].send(room.id, "m.room.redaction", {"redacts": target}))
+        room.await_shown(member, room.admin.say(room.id))
+        between.read()
+        is_busy = False
+        require(within(40, lambda: redaction in ahead.read()), "the redaction never comes")
+        member.settle_in(room.id, room.others)
+        require(within(20, lambda: not room.standing(member)), "the room does not take over")
+    for reader in behind, between, ahead:
+        count = reader.read().count(redaction)
+        require(count == 1 or reader.was_limited, f"the redaction comes {count} times, without `limited`")
+
+
+run([handover_tells_of_a_ban_that_has_lost_meanwhile, late_redaction_comes_once_after_a_handover])

@@ -371,6 +371,7 @@ fn handed_over(
         room.position(id).filter(|&it| !(is_repeat && room.is_redacted_at(it)))
     };
     let ids = handover.events.iter().enumerate().skip(start).take(limit);
+    let ids = ids.filter(|(index, _)| handover.postponed.binary_search(index).is_err());
     let (holes, positions): (Vec<_>, Vec<_>) =
         ids.filter_map(position).partition(|it| *it == Position::FIRST);
     let is_last = start + limit >= handover.events.len();

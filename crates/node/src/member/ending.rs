@@ -39,6 +39,9 @@ pub struct Handover {
     /// The indices of those that have come before. They come again only with their content.
     #[serde(default)]
     pub repeats: Vec<usize>,
+    /// The indices of those that were hidden at first, and are listed again where they came late.
+    #[serde(default)]
+    pub postponed: Vec<usize>,
     /// The position of the first of them in the member's timeline.
     pub first: u64,
     /// Whether the member lacked more events than could be listed.

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::delivery::{Refusal, give_up};
 use super::ending::{Ending, Handover};
-use super::entries::{Row, blank_at, entry_at};
+use super::entries::{Row, blank_at, entry_at, position_of};
 use super::extent::LARGEST_GAP;
 use super::outgoing::{Commitment, Outgoing};
 use super::own_copies::Left;
@@ -206,7 +206,8 @@ fn take_over(
     let others = positions.into_iter().map(|it| room.id_at(it)).filter(|id| !blanks.contains(id));
     let events = blanks.iter().filter(is_whole).copied().chain(others).collect();
     let newest = room.id_at(room.end().back(1));
-    Ok(Some(Handover { events, repeats: Vec::new(), first: 0, is_limited, newest }))
+    let (repeats, postponed) = Default::default();
+    Ok(Some(Handover { events, repeats, postponed, first: 0, is_limited, newest }))
 }
 
 /// Takes our events as a witness would. Stops at one that is put off or refused at a gap, or that
@@ -272,6 +273,11 @@ fn end_timeline(
         (extent.first.max(extent.next.saturating_sub(HANDED_OVER)), Vec::new());
     for position in first..extent.next {
         let entry = entry_at(member, database, position)?;
+        if let Some(hidden) = entry.as_ref().filter(|it| !it.event.is_shown)
+            && position_of(member, database, &hidden.event.pdu.id())? > Some(position)
+        {
+            handover.postponed.push(events.len());
+        }
         events.push(
             entry.map_or((member.create.id(), false), |it| (it.event.pdu.id(), it.is_repeat)),
         );
