@@ -94,5 +94,27 @@ def member_whose_witnesses_restarted_with_later_clocks_says_that_it_lacks_a_ban(
     lag_behind_a_ban("witnesses", -300, 0, restarts=True)
 
 
-run([member_whose_clock_was_set_back_says_that_it_lacks_a_ban, member_whose_witnesses_clocks_were_set_forward_says_that_it_lacks_a_ban,
+@must_hold
+def member_whose_witnesses_restarted_with_earlier_clocks_is_fresh_again():
+    """The witnesses' clocks are five minutes fast, and are corrected. Each then restarts, so that the times which it signs jump back.
+    The member gets every message, and must not go on saying that it is stale. In the control the clocks stay wrong."""
+    room = Room("F")
+
+    def restart_witnesses(seconds):
+        for server in room.witnesses:
+            set_clock(server, seconds)
+            server.kill(), server.start()
+            require(within(60, lambda it=server: it.state(room.id).json.get("caught_up")), "a witness does not catch up")
+    with set_up():
+        restart_witnesses(300)
+        room.await_calm(member := room.let_in())
+        restart_witnesses(300 if CONTROL else 0)
+        # What they had signed before the restarts is stale by then.
+        time.sleep(6)
+        room.await_shown(member, room.admin.say(room.id))
+    require(within(20, lambda: not room.standing(member)["stale"]), f"the member still says {room.standing(member)}")
+
+
+run([member_whose_witnesses_restarted_with_earlier_clocks_is_fresh_again,
+     member_whose_clock_was_set_back_says_that_it_lacks_a_ban, member_whose_witnesses_clocks_were_set_forward_says_that_it_lacks_a_ban,
      member_whose_witnesses_restarted_with_later_clocks_says_that_it_lacks_a_ban], seconds=180)

@@ -2,7 +2,7 @@
 //!
 //! Any server's wall clock may be set while it runs. So a witness signs by a [`SteadyClock`], and
 //! a reader keeps its [`Clocks`] against its own monotonic clock. A witness's clock then changes
-//! only when it restarts, and a signature from the future shows that.
+//! only when it restarts, and a signature from the future or the past is the sign of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +16,8 @@ use crate::{Now, Time, Timers};
 const SLACK_MS: i64 = 5;
 /// A signed time may lie this far in the future before its witness's clock must be read again.
 const FUTURE_SLACK_MS: i64 = 250;
+/// A witness whose signatures stay old is asked for its time ever more rarely, but at least this often.
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 /// The clock by which a witness signs: the wall clock at its start, and the time that has passed since.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,8 @@ pub struct Clocks {
     at_zero_ms: BTreeMap<ServerName, i64>,
     /// The witnesses that have signed a time in the future since they were last asked, and when we saw that.
     outrun_at: BTreeMap<ServerName, Time>,
+    /// Since when each witness's signatures have all read as stale.
+    old_since: BTreeMap<ServerName, Time>,
     /// When [`Clocks::examine`] last named each witness.
     named_at: BTreeMap<ServerName, Time>,
 }
@@ -87,6 +91,9 @@ impl Clocks {
     ///
     /// One that has signed a time in the future gives no age until it has answered. Otherwise that
     /// time would pass for the present when our reading of its clock gets there.
+    ///
+    /// One whose times are both stale may have restarted with an earlier clock. More often the
+    /// feeder lags, and all of its members see that at once, so the pauses grow.
     pub fn examine(
         &mut self,
         signatures: &[StatementSignature],
@@ -101,8 +108,17 @@ impl Clocks {
             if at_zero_ms.is_some_and(|it| is_in_future(signature, shown_at(it, now))) {
                 self.outrun_at.entry(witness.clone()).or_insert(now);
             }
-            let has_rested = |at: &Time| now.since(*at) >= timers.feed.member_stale;
-            if !self.knows(witness) && self.named_at.get(witness).is_none_or(has_rested) {
+            let stale = timers.feed.member_stale;
+            let rest = if !self.knows(witness) {
+                stale
+            } else if at_zero_ms.is_some_and(|it| is_older(signature, shown_at(it, now), stale)) {
+                let since = *self.old_since.entry(witness.clone()).or_insert(now);
+                (now.since(since) / 2).min(LONGEST_REST).max(stale)
+            } else {
+                self.old_since.remove(witness);
+                continue;
+            };
+            if self.named_at.get(witness).is_none_or(|at| now.since(*at) >= rest) {
                 self.named_at.insert(witness.clone(), now);
                 due.push(witness.clone());
             }
@@ -189,9 +205,17 @@ fn shown_at(at_zero_ms: i64, time: Time) -> i64 {
 }
 
 fn is_in_future(signature: &StatementSignature, its_now_ms: i64) -> bool {
+    latest_ms(signature) > its_now_ms.saturating_add(FUTURE_SLACK_MS)
+}
+
+/// A signature without times has no age.
+fn is_older(signature: &StatementSignature, its_now_ms: i64, age: Duration) -> bool {
+    (1..=its_now_ms.saturating_sub(age.as_millis() as i64)).contains(&latest_ms(signature))
+}
+
+fn latest_ms(signature: &StatementSignature) -> i64 {
     let Freshness { complete_until_ms, restrictions_until_ms } = signature.freshness;
     signed(complete_until_ms.max(restrictions_until_ms))
-        > its_now_ms.saturating_add(FUTURE_SLACK_MS)
 }
 
 fn signed(unix_ms: u64) -> i64 {

@@ -74,6 +74,10 @@ impl World {
             2 => self.ban = self.ban.xor(Some((self.time, self.witness_ms()))),
             _ => {}
         }
+        self.sign();
+    }
+
+    fn sign(&mut self) {
         let (true_until, until_ms) = self.ban.unwrap_or((self.time, self.witness_ms()));
         let freshness = Freshness { complete_until_ms: until_ms, restrictions_until_ms: until_ms };
         let (server, key_id) = (WITNESS.into(), "ed25519:a".into());
@@ -100,7 +104,7 @@ fn setting_a_running_server_s_clock_changes_no_age_whatever_the_feeder_replays()
             for index in [round, replayed] {
                 let (read, truth, asks) = world.feed(index);
                 assert!(read.abs_diff(truth) <= Duration::from_millis(105), "{seed}: {read:?}");
-                assert!(!asks, "{seed}");
+                assert!(!asks || read >= TIMERS.feed.member_stale, "{seed}");
             }
             if world.random.random_bool(0.02) {
                 world.ask_witness();
@@ -136,4 +140,23 @@ fn a_witness_that_restarts_with_another_time_makes_no_ban_look_new_and_is_read_a
         }
     }
     assert!(questions > 200, "{questions}");
+}
+
+#[test]
+fn a_witness_whose_signatures_read_as_old_is_asked_at_once_and_then_ever_more_rarely() {
+    let mut world = World::new(0);
+    world.witness_error_ms -= 20_000;
+    world.restart_witness();
+    let mut next_round = || {
+        world.time = world.time + ROUND;
+        world.sign();
+        world.feed(world.signed.len() - 1).2
+    };
+    let asked_in = Vec::from_iter((0..1200).filter(|_| next_round()));
+    assert_eq!(asked_in[0], 0);
+    assert!((10..20).contains(&asked_in.len()), "{asked_in:?}");
+
+    world.ask_witness();
+    let (read, _, asks) = world.feed(world.signed.len() - 1);
+    assert!(read < ROUND && !asks, "{read:?}");
 }
