@@ -20,7 +20,9 @@ from lib.scenarios import (
     CONTROL,
     Background,
     eventually,
+    execute,
     must_hold,
+    program,
     require,
     run,
     set_up,
@@ -187,6 +189,34 @@ def ban_under_a_new_key_of_a_silent_server_is_not_lifted():
     third.shown = third.key
     await_state(offer.server, offer.room, tip, 90)
     require(ban in entries(offer.server, offer.room).values(), "the ban is left out")
+
+
+@must_hold
+def crossing_that_waits_for_a_key_names_its_cause_and_cure():
+    """Within the gap the moderator's server takes a new key, bans a troll, and vanishes. The refusal of a send and the status must name
+    that server and the cures, until it is back. In the control it goes on answering, and nothing is refused."""
+    offer = Offer()
+    server, room, third = offer.server, offer.room, offer.third
+    third.key_id, third.key = "ed25519:new", new_key()
+    ban = offer.add(third, MEMBER, TROLL, {"membership": "ban"}, offer.auth_of(third.user))
+    third.shown = third.key if CONTROL else None
+    tip = offer.show()
+
+    def status():
+        return execute(program("roomstate"), "status", "--api", f"http://127.0.0.1:{server.api_port}").stdout
+
+    def require_advice():
+        reply = try_say(server, room)
+        require(reply.status == 503, f"a message gets {reply}")
+        for text in reply.json["error"], status():
+            names_all = all(it in text for it in (third.name, ban, "federation.notaries", "roomstate assume state"))
+            require(names_all and "`assume.from`" not in text, f"the advice is: {text}")
+    with set_up():
+        require(within(50, lambda: any("/state_ids/" in it for it in offer.asked)), "the source is not asked for its state")
+    CONTROL or eventually(30, require_advice)
+    third.shown = third.key
+    await_state(server, room, tip, 90), server.say(room, patience=20)
+    eventually(20, lambda: require("not crossed" not in status(), f"the advice stays: {status()}"))
 
 
 @must_hold
@@ -369,6 +399,7 @@ run([source_forges_nothing_while_the_room_catches_up,
      source_removes_no_higher_user, source_forges_no_ban, source_bans_no_creator_on_an_absent_auth_event,
      source_gains_no_power_by_citing_no_power_levels, source_puts_no_older_topic_back, source_forges_no_ban_under_a_key_that_it_has_made_up,
      ban_under_a_new_key_of_a_silent_server_is_not_lifted, entries_under_a_withheld_key_stop_no_crossing,
+     crossing_that_waits_for_a_key_names_its_cause_and_cure,
      ban_by_a_server_that_has_lost_its_key_survives_a_crossing, edit_of_redacted_levels_survives_a_crossing,
      source_that_lacks_a_stranger_s_entries_causes_no_merge, invite_under_earlier_levels_causes_no_merge,
      source_forges_no_leave_of_a_third_server_s_user, plain_member_chooses_no_state,

@@ -157,6 +157,9 @@ pub struct RoomDetail {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub assume_from: Vec<ServerName>,
+    /// Why the state of a server in `assume.from` cannot be checked, so that a gap is not crossed, and what to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assume_obstacle: Option<String>,
     /// How many events are resolved from a redacted copy, which will do for them.
     pub redacted: usize,
     /// The bans, kicks, ACLs, join rules and power levels that are in force, but not merged yet.

@@ -245,6 +245,9 @@ impl Report {
                 "\n    if what it lacks never comes: name a server to follow in `assume.from`"
             )?;
         }
+        if let Some(obstacle) = &detail.assume_obstacle {
+            write!(f, "\n    a gap is not crossed: {}", Printable(obstacle))?;
+        }
         for source in &detail.sources {
             let name = Printable(source.as_ref().map_or("the operator", |it| it.as_str()));
             write!(f, "\n    its state is assumed, on the word of {name}")?;

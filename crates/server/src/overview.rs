@@ -144,6 +144,7 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             sources,
             skipped: room.skipped().len(),
             assume_from: room.context.settings.assume.from.clone(),
+            assume_obstacle: room.context.hearings.obstacle(room.room_id()),
             redacted,
             restrictions,
             removed_by: room.present().own_removal()?,

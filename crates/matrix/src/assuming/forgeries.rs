@@ -59,12 +59,19 @@ pub(super) async fn forged_among(
         match kind_of(&event, name).belief(signature_of(source, &event).await?) {
             Belief::Believed => Ok(None),
             Belief::Forged => Ok(Some(event.id())),
-            Belief::Undecided => Err(ClientError::Unreachable(format!(
-                "{} must confirm its key for {}. If it is gone for good, name a notary that has \
-                 that key, or assume the state by hand",
-                event.origin(),
-                event.id()
-            ))),
+            Belief::Undecided => {
+                let reason = format!(
+                    "the state of {} is not taken until {} confirms its key for {}. If that server \
+                     is gone for good, name one that has the key in `federation.notaries`, or \
+                     supply the state with `roomstate assume state`",
+                    source.holder,
+                    event.origin(),
+                    event.id()
+                );
+                let hearings = &source.matrix.rooms.context().hearings;
+                hearings.note_obstacle(source.room.room_id(), reason.clone());
+                Err(ClientError::Unreachable(reason))
+            }
         }
     };
     let beliefs = stream::iter(doubted).map(judge).buffer_unordered(MAX_CHECKED_AT_ONCE);

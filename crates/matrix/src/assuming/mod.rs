@@ -60,15 +60,20 @@ pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
     loop {
         let (waiting, mut took) = (room.summary().waiting, Duration::ZERO);
         let (sources, users) = sources_to_ask(&matrix, &room).await.unwrap_or_default();
+        let mut clear_until = now().time;
         for holder in &sources {
             let history = RemoteHistory { matrix: &matrix, room: &room, holder };
             match (Round { history, users: &users, took: &mut took }).run().await {
-                Ok(()) => break,
+                Ok(()) => {
+                    clear_until = now().time;
+                    break;
+                }
                 Err(error) => {
                     tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot follow a source")
                 }
             }
         }
+        matrix.rooms.context().hearings.expire_obstacle(room.room_id(), clear_until);
         let waiting = waiting.min(room.summary().waiting);
         sleep(REST_FACTOR * took).await;
         idle(sleep(*TIMERS.matrix.gap_rounds.start())).await;

@@ -22,6 +22,8 @@ struct Entry {
     /// Whether the chosen servers that speak only Matrix have had their time to answer since the start.
     has_asked_followers: bool,
     leads: BTreeMap<ServerName, Lead>,
+    /// Why the state of a server in `assume.from` is not taken, and when that was last found.
+    obstacle: Option<(String, Time)>,
 }
 
 /// How another server has shown that the room has gone on beyond what this one has.
@@ -59,6 +61,23 @@ impl Hearings {
     pub fn refusing(&self, room_id: &RoomId) -> Vec<ServerName> {
         let rooms = self.0.lock();
         rooms.get(room_id).iter().flat_map(|it| it.hearing.refusing().cloned()).collect()
+    }
+
+    /// Why the state of a server in `assume.from` cannot be checked, and what the operator can do.
+    pub fn obstacle(&self, room_id: &RoomId) -> Option<String> {
+        Some(self.0.lock().get(room_id)?.obstacle.as_ref()?.0.clone())
+    }
+
+    /// Records an [obstacle](Self::obstacle).
+    pub fn note_obstacle(&self, room_id: &RoomId, reason: String) {
+        self.entry(room_id, |it| it.obstacle = Some((reason, now().time)));
+    }
+
+    /// Forgets an [obstacle](Self::obstacle) that has not been found again after `time`.
+    pub fn expire_obstacle(&self, room_id: &RoomId, time: Time) {
+        if let Some(entry) = self.0.lock().get_mut(room_id) {
+            entry.obstacle.take_if(|it| it.1 <= time);
+        }
     }
 
     /// Forgets all that was heard in a room, because it has lost events or is gone.

@@ -245,6 +245,17 @@ pub(crate) fn last_own_join(room: &mut LiveRoom) -> Result<Option<EventId>, JobE
     Ok(joins.into_iter().max_by_key(|id| room.position(id)))
 }
 
+/// What gets the room beyond the gap on which a server has built.
+fn cure_for_gap(room: &LiveRoom, server: &ServerName) -> String {
+    match room.context.hearings.obstacle(room.room_id()) {
+        Some(obstacle) => format!("The gap is not crossed, since {obstacle}"),
+        None if room.context.settings.assume.from.contains(server) => {
+            "It is followed across gaps, and the log says why if that fails".into()
+        }
+        None => "If that lasts, name a server to follow in `assume.from`".into(),
+    }
+}
+
 fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<String>, JobError> {
     let lacks_events = || "this server cannot take the room's newest events".to_owned();
     Ok(match doubt {
@@ -255,20 +266,22 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
         }),
         Doubt::ChosenIsAhead => {
             let counts = if matches!(act, Act::VouchFor(_)) { is_chosen } else { is_waited_for };
-            server_with(room, |room, it, lead| Ok(is_ahead(lead, now().time) && counts(room, it)))?.map(|server| {
+            let ahead = server_with(room, |room, it, lead| Ok(is_ahead(lead, now().time) && counts(room, it)))?;
+            ahead.map(|server| {
+                let cure = cure_for_gap(room, &server);
                 format!(
                     "{server} has events in that room that cannot be resolved here, and a new event \
-                     could undo them. If that lasts, name it in `assume.from`, or run \
-                     `roomstate accept-loss` if it is gone. A leave can go `via` it. If it is named \
-                     already, the log says why its state is not taken, and what to do"
+                     could undo them. {cure}. Run `roomstate accept-loss` if {server} is gone. \
+                     A leave can go `via` it"
                 )
             })
         }
         Doubt::DemotionWaits => waiting_demotion(room, act)?.map(|(server, signer)| {
+            let cure = cure_for_gap(room, &server);
             format!(
                 "{server} has events in that room that cannot be resolved here, in which {signer} takes \
-                 a right away, so a new event could undo bans. If that lasts, name a server in \
-                 `assume.from`, remove or demote that user, or run `roomstate accept-loss`. A leave can go `via` it"
+                 a right away, so a new event could undo bans. {cure}. You can also remove or demote \
+                 that user, or run `roomstate accept-loss`. A leave can go `via` {server}"
             )
         }),
         Doubt::Refused => server_with(room, is_refusing)?.map(|server| {
