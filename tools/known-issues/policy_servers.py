@@ -19,9 +19,8 @@ from lib.hostile import (
     Hostile,
     event_id,
     new_key,
+    policy_signature,
     public,
-    redacted,
-    signature,
 )
 from lib.joins import Reader, try_send
 from lib.leads import TwoBranches, is_spam
@@ -55,7 +54,7 @@ class PolicyServer(Hostile):
         if path.endswith("/sign") and not self.error and not is_spam(request):
             event = {name: it for name, it in json.loads(request).items() if name != "unsigned"}
             self.before_signing(event)
-            return {self.name: {"ed25519:policy_server": signature(self.policy_key, redacted(event))}}
+            return {self.name: policy_signature(self.policy_key, event)}
         return "/send/" in path and {"pdus": {"$taken": {}}}
 
     def fail_with(self, error):

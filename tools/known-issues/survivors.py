@@ -16,7 +16,7 @@ from lib.federation import (
     require_alike,
     start_all,
 )
-from lib.hostile import Hostile, new_key, public, redacted, signature
+from lib.hostile import Hostile, new_key, policy_signature, public
 from lib.members import Links
 from lib.operating import Operated
 from lib.scenarios import (
@@ -75,7 +75,7 @@ def ban_of_a_talking_user_has_the_policy_server_s_signature():
             event = {name: it for name, it in json.loads(request).items() if name != "unsigned"}
             if event["content"].get("membership") == "ban" and not CONTROL:
                 Background(bob.try_to_say, room).join(5)
-            return {policy.name: {"ed25519:policy_server": signature(key, redacted(event))}}
+            return {policy.name: policy_signature(key, event)}
         return "/send/" in path and {"pdus": {"$taken": {}}}
 
     with set_up():

@@ -16,7 +16,7 @@ from lib.federation import (
     tls_files,
 )
 from lib.gaps import await_state, scrollback
-from lib.hostile import Hostile, new_key, public, redacted, signature
+from lib.hostile import Hostile, new_key, policy_signature, public
 from lib.members import Links, Room
 from lib.replicas import replicas
 from lib.scenarios import FOLDER, require, set_up, spawn, within
@@ -106,7 +106,7 @@ def name_policy_server(owner, other, room):
     def answer(path, request):
         if path.endswith("/sign") and not is_spam(request):
             server.before_signing(event := {name: it for name, it in json.loads(request).items() if name != "unsigned"})
-            return {server.name: {"ed25519:policy_server": signature(key, redacted(event))}}
+            return {server.name: policy_signature(key, event)}
         return "/send/" in path and {"pdus": {"$taken": {}}}
 
     server.agent, server.before_signing = "Synapse/1", lambda _: None
