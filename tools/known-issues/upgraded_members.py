@@ -7,11 +7,23 @@ from lib.operating import Upgraded
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
 
 
+class Resident(Upgraded):
+    """It begins with the last version whose frames a member of f13052e7 can read."""
+
+    earlier = "ROOMSTATE_E11930F4_BIN"
+
+
+def upgrade(server):
+    server.kill()
+    server.is_upgraded = True
+    return server.start()
+
+
 @must_hold
 def upgraded_member_hides_a_stored_message_that_evades_a_ban():
     """A member of f13052e7 gets a message, and after a heal the ban which it evades. The residents hide it. Once the member is upgraded,
-    it must too. In the control it is upgraded first."""
-    room = Room("F G")
+    it must too, before and after the residents' upgrade. In the control it is upgraded first."""
+    room = Room("F G", resident=Resident)
     troll, member = room.others[1], Upgraded("M")
     shows = lambda server: b"evasion" in server.ok("the timeline", in_room(room.id, "timeline?limit=50")).body
     with set_up():
@@ -29,11 +41,14 @@ def upgraded_member_hides_a_stored_message_that_evades_a_ban():
         room.await_shown(member, ban, 60)
         room.await_shown(member, room.admin.say(room.id))
         require(not any(map(shows, room.witnesses)), "a resident shows it")
-        member.kill()
-        member.is_upgraded = True
-        room.await_calm(member.start())
+        room.await_calm(upgrade(member))
         room.await_shown(member, room.admin.say(room.id))
     eventually(20, lambda: require(not shows(member), "a new reader of the upgraded member's timeline gets the message"))
+    with set_up():
+        for resident in room.residents:
+            upgrade(resident)
+        room.await_shown(member, room.admin.say(room.id, patience=30), 60)
+    require(not shows(member), "once the residents are upgraded too, a new reader of the member's timeline gets the message")
 
 
 run([upgraded_member_hides_a_stored_message_that_evades_a_ban])
