@@ -210,15 +210,46 @@ fn a_checked_copy_lends_its_own_signatures_to_an_unchecked_one() {
     }
 }
 
+#[test]
+fn a_cut_skips_no_siblings_after_a_gap_unless_they_are_many() {
+    for (count, is_cut_at_siblings) in [(1, true), (2, true), (8, true), (9, false)] {
+        let events = hostile::room_of(1).pdus;
+        let mut room = room_of(&events[..2]);
+        let say = |parents: &[Pdu], number: usize| {
+            let content = format!(r#"{{"body":"{number}"}}"#);
+            let parents = parents.iter().map(Pdu::id).collect();
+            on_top_of_all(&room, &events, parents, "m.room.message", &content)
+        };
+        let purged = [say(&events[1..2], 0)];
+        let siblings = Vec::from_iter((0..count).map(|number| say(&purged, number)));
+        let merge = [say(&siblings, 0)];
+        siblings.iter().chain(&merge).for_each(|event| _ = room.insert(event).unwrap());
+
+        let expected = if is_cut_at_siblings { &siblings[..] } else { &merge };
+        let cut = HashSet::<_>::from_iter(room.narrowest_cut(&merge, &[]).unwrap());
+        assert_eq!(cut, HashSet::from_iter(expected.iter().map(Pdu::id)), "{count} siblings");
+    }
+}
+
 /// An event of the room's creator.
 fn on_top(room: &TestRoom, events: &[Pdu], parent: EventId, kind: &str, content: &str) -> Pdu {
+    on_top_of_all(room, events, vec![parent], kind, content)
+}
+
+fn on_top_of_all(
+    room: &TestRoom,
+    events: &[Pdu],
+    prev_events: Vec<EventId>,
+    kind: &str,
+    content: &str,
+) -> Pdu {
     let cited = &events[usize::from(room.version().room_id_is_create_id())..2];
     let template = Template {
         room_id: room.room_id().to_string(),
         sender: events[0].sender().into(),
         event_type: kind.into(),
         content: content.into(),
-        prev_events: vec![parent],
+        prev_events,
         auth_events: cited.iter().map(Pdu::id).collect(),
         ..Template::default()
     };

@@ -7,6 +7,9 @@ use roomstate_event::{EventId, Pdu};
 
 use crate::{Log, Room, RoomError};
 
+/// A cut has at most this many events, unless the room has more forward extremities.
+const MAX_CUT_WITH_SIBLINGS: usize = 8;
+
 impl<L: Log> Room<L> {
     /// The events right after the gaps in the past of a waiting event, in order. Where history forks,
     /// one gap may have several.
@@ -26,7 +29,7 @@ impl<L: Log> Room<L> {
 
     /// Few events that lie between `tips` and all gaps, oldest first. The walk goes down by depth, and
     /// keeps the smallest such set that it meets, the last among equals. It stays above the events in
-    /// `avoided`, and never gives more events than `tips` has.
+    /// `avoided`. A few siblings right after a gap count as one, since they have the same state before them.
     pub fn narrowest_cut(
         &mut self,
         tips: &[Pdu],
@@ -35,17 +38,28 @@ impl<L: Log> Room<L> {
         let mut open = BTreeSet::from_iter(tips.iter().map(|it| (it.depth(), it.id())));
         let mut seen = HashSet::<_>::from_iter(tips.iter().map(Pdu::id));
         let (mut best, mut after_gaps) = (open.clone(), BTreeSet::new());
-        while let Some((depth, id)) = open.pop_last().filter(|_| after_gaps.len() <= best.len()) {
-            match self.event(&id)?.and_then(|event| self.waiting_parents(&event, avoided)) {
-                None => drop(after_gaps.insert((depth, id))),
+        let (mut best_width, mut families) = (open.len(), HashSet::new());
+        let most = open.len().max(MAX_CUT_WITH_SIBLINGS);
+        while let Some((depth, id)) = open.pop_last().filter(|_| families.len() <= best_width) {
+            if after_gaps.len() > most {
+                break;
+            }
+            let event = self.event(&id)?;
+            match event.as_ref().and_then(|event| self.waiting_parents(event, avoided)) {
+                None => {
+                    let parents = event.map(|it| BTreeSet::from_iter(it.prev_events().to_vec()));
+                    families.insert(parents.ok_or(id));
+                    after_gaps.insert((depth, id));
+                }
                 Some(parents) => {
                     for parent in parents.into_iter().filter(|it| seen.insert(*it)) {
                         open.extend(self.event(&parent)?.map(|it| (it.depth(), parent)));
                     }
                 }
             }
-            if open.len() + after_gaps.len() <= best.len() {
-                best = &open | &after_gaps;
+            let width = open.len() + families.len();
+            if width <= best_width && open.len() + after_gaps.len() <= most {
+                (best, best_width) = (&open | &after_gaps, width);
             }
         }
         Ok(best.into_iter().map(|(_, id)| id).filter(|id| !self.is_held_up(id)).collect())
