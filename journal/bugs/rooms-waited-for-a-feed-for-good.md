@@ -15,3 +15,7 @@ first, and the others by chance.
 `tools/known-issues`.
 
 **Cost.** None.
+
+**Later.** Reading the code showed another way to lose a request: a room on another thread could give up its place and take it back before the asking room was in line.
+A waiting room now asks again every five seconds if no request is open. That race has not been seen in a run.
+The scenario also fails if its five servers share one busy core, on which the feeder falls behind.

@@ -1,6 +1,7 @@
 //! Which rooms have a feed. A quiet room *rests*: it closes its feed, and its witnesses confirm its heads
 //! together with those of all other quiet rooms. Their word of a change opens the feed again.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -63,9 +64,22 @@ impl Places {
     async fn take<'a>(&'a self, unconfirmed: Option<SemaphorePermit<'a>>) -> Place<'a> {
         let feed = match self.take_or_ask() {
             Some(free) => Some(free),
-            None => self.feeds.acquire().await.ok(),
+            None => Box::pin(self.wait_in_line()).await,
         };
         Place { feed, unconfirmed }
+    }
+
+    /// A room on another thread may take the place that was freed for this one before it is in line.
+    /// So it asks again whenever no request is open.
+    async fn wait_in_line(&self) -> Option<SemaphorePermit<'_>> {
+        let mut in_line = pin!(self.feeds.acquire());
+        loop {
+            match timeout(TIMERS.feed.member_stale, &mut in_line).await {
+                Ok(feed) => return feed.ok(),
+                Err(_) if self.wanted.available_permits() == 0 => self.wanted.add_permits(1),
+                Err(_) => {}
+            }
+        }
     }
 
     /// Waits until a room whose turn has ended must close its feed.
@@ -276,7 +290,7 @@ impl Drop for Rest<'_> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use futures::future::join_all;
+    use futures::future::{join, join_all};
 
     use super::*;
 
@@ -290,6 +304,23 @@ mod tests {
             assert!(places.until_displaced(&mut place, Instant::now()).now_or_never().is_some());
         }
         assert!(waiting.now_or_never().is_some_and(|it| it.feed.is_some()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_room_whose_request_has_freed_a_place_for_another_asks_again() {
+        let places = Places::default();
+        let mut busy = join_all((0..FEEDS_AT_ONCE).map(|_| places.take(None))).await;
+        let mut waiting = Box::pin(places.take(None));
+        assert!((&mut waiting).now_or_never().is_none());
+        // That is what remains if a room gives up its place, and takes it back before the other is in line.
+        assert_eq!(places.wanted.forget_permits(usize::MAX), 1);
+        let mut place = busy.remove(0);
+        let giving_up = async {
+            places.until_displaced(&mut place, Instant::now()).await;
+            drop(place);
+        };
+        let both = timeout(TIMERS.feed.member_read_only, join(waiting, giving_up));
+        assert!(both.await.is_ok_and(|(place, ())| place.feed.is_some()));
     }
 
     #[tokio::test(start_paused = true)]
