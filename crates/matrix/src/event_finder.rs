@@ -101,7 +101,7 @@ impl EventFinder {
 
 fn readers_since(room: &mut LiveRoom, start: Position) -> Result<PossibleReaders, JobError> {
     let (mut everybody, end) = (false, room.end().min(start + EVENTS_PER_JOB));
-    for position in room.positions_of("m.room.history_visibility", "", start.until(end)) {
+    for position in room.positions_of("m.room.history_visibility", "", start..end) {
         everybody |= room.event_at(position)?.content().contains("world_readable");
     }
     let origins = start.until(end).filter_map(|position| server_of(room.sender_at(position)));

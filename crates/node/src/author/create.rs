@@ -188,7 +188,7 @@ fn first_events(
 ) -> Result<Vec<Pdu>, JobError> {
     let made = |draft: &Draft| {
         let state_key = draft.state_key.as_deref().unwrap_or("");
-        let all = room.positions_of(&draft.event_type, state_key, room.all_positions());
+        let all = room.positions_of(&draft.event_type, state_key, Position::FIRST..room.end());
         all.into_iter()
             .find(|&at| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok())
     };

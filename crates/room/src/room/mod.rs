@@ -15,6 +15,7 @@ pub(crate) mod redactions;
 pub(crate) mod resets;
 pub(crate) mod restore;
 pub(crate) mod restrictions;
+mod subjects;
 mod summary;
 pub(crate) mod waiting;
 
@@ -34,6 +35,7 @@ use self::checkpoints::Checkpoints;
 use self::proving::PackedRanges;
 use self::recent::Recent;
 use self::redactions::Redactions;
+use self::subjects::Subjects;
 use self::summary::Summaries;
 use self::waiting::Waiting;
 use crate::RoomError;
@@ -69,6 +71,7 @@ pub(crate) struct Dag {
     pub ancient: Ancient,
     pub assumptions: Assumptions,
     pub servers: Servers,
+    pub subjects: Subjects,
     pub packed: PackedRanges,
     pub recent: Recent,
 }
@@ -273,6 +276,7 @@ impl Dag {
             ancient: Ancient::default(),
             assumptions: Assumptions::default(),
             servers: Servers::default(),
+            subjects: Subjects::default(),
             packed: PackedRanges::default(),
             recent: Recent::default(),
         }

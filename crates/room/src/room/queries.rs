@@ -179,19 +179,6 @@ impl<L: Log> Room<L> {
         history.names().name(history.sender_at(position.event())).1
     }
 
-    /// The positions, `among` some, of the events with this type and state key.
-    pub fn positions_of(
-        &self,
-        event_type: &str,
-        state_key: &str,
-        among: impl Iterator<Item = Position>,
-    ) -> Vec<Position> {
-        let history = &self.dag.history;
-        let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
-        let has_key = |at: &Position| history.key_at(at.event()) == Some(key);
-        among.filter(has_key).collect()
-    }
-
     /// Whether any event, even a rejected one, may have this type and state key.
     pub fn has_heard_of_key(&self, event_type: &str, state_key: &str) -> bool {
         self.dag.history.names().find(event_type, state_key).is_some()

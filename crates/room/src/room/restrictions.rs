@@ -312,7 +312,7 @@ pub fn is_restriction(
     }
 }
 
-fn effect(history: &History, event: Event) -> Effect {
+pub(super) fn effect(history: &History, event: Event) -> Effect {
     if history.verdict(event).is_err() {
         return Effect::Rejected;
     }

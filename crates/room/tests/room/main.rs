@@ -3,4 +3,5 @@
 mod assumed;
 mod moves;
 mod reconstruction;
+mod subjects;
 mod templates;

@@ -15,6 +15,7 @@ use roomstate_node::own_users;
 use roomstate_node::rooms::{membership_of, other_servers};
 use roomstate_node::{Draft, JobError, LiveRoom, NewRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
+use roomstate_room::Position;
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -279,7 +280,7 @@ fn past_on_resident(
     before_ts: i64,
 ) -> Result<NamesPast, JobError> {
     room.require_serving()?;
-    let mut all = room.positions_of(MEMBER, user, room.all_positions()).into_iter();
+    let mut all = room.positions_of(MEMBER, user, Position::FIRST..room.end()).into_iter();
     let has_acted = all.any(|it| {
         room.sender_at(it) == user
             && room.verdict_at(it).is_ok()

@@ -293,7 +293,7 @@ async fn unmarked_in_log(
 
 /// A user's accepted memberships from a position on, the oldest first.
 fn memberships_of(room: &mut LiveRoom, user: &str, first: usize) -> Vec<Position> {
-    let mut events = room.positions_of(MEMBER, user, Position::new(first).until(room.end()));
+    let mut events = room.positions_of(MEMBER, user, Position::new(first)..room.end());
     events.retain(|&it| room.verdict_at(it).is_ok());
     events
 }

@@ -19,7 +19,7 @@ impl Past {
     pub fn of(room: &LiveRoom, removal: Position) -> Self {
         let earlier = room.is_outlier_at(removal).then(|| {
             let user = room.key_at(removal).unwrap_or_default().1;
-            let own = room.positions_of(MEMBER, user, Position::FIRST.until(removal)).into_iter();
+            let own = room.positions_of(MEMBER, user, Position::FIRST..removal).into_iter();
             let own = own.rev().filter(|&it| room.verdict_at(it).is_ok());
             own.take_while(|&it| room.membership_at(it) != Some(Membership::Join)).collect()
         });

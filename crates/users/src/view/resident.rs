@@ -257,7 +257,7 @@ impl View for ResidentView<'_> {
             end,
             ..Extent::default()
         };
-        let new = Position::new(start).until(Position::new(end));
+        let new = Position::new(start)..Position::new(end);
         for position in self.room.positions_of(HISTORY_VISIBILITY, "", new) {
             extent.is_narrowed = extent.is_narrowed
                 || Audience::set_by(&self.room.event_at(position)?) != Audience::Shared;

@@ -80,7 +80,8 @@ impl Oracle {
     /// in: its merge with one other state event, with some `reported` heads, or with all events.
     pub fn undoes_join_of(&mut self, server: &str, reported: &BTreeSet<&[EventId]>) -> bool {
         let (room, user) = (&mut self.room, format!("@new:{server}"));
-        let joins = room.positions_of("m.room.member", &user, room.all_positions()).into_iter();
+        let joins =
+            room.positions_of("m.room.member", &user, Position::FIRST..room.end()).into_iter();
         let joins = joins.filter(|&it| room.membership_at(it) == Some(Membership::Join));
         let joins = Vec::from_iter(joins.map(|it| room.id_at(it)));
         let state_events = room.all_positions().rev().filter(|&it| room.key_at(it).is_some());

@@ -68,6 +68,7 @@ impl LiveRoom {
         context: Arc<Context>,
         memory: LastingMemory,
     ) -> io::Result<Self> {
+        room.index_subjects();
         Ok(Self {
             door: Door::load(&mut room, &context)?,
             untaken: Untaken::load(&mut room)?,
@@ -278,6 +279,7 @@ impl LiveRoom {
 
     /// The room as it stands now: its parents, its restrictions, and who may read it.
     pub fn present(&mut self) -> Present<'_> {
+        self.room.index_subjects();
         let Self { room, present: memory, context, standing, door, .. } = self;
         Present { room, memory, context, standing: *standing, join_contacts: door.join_contacts() }
     }

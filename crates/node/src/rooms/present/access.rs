@@ -524,8 +524,7 @@ impl Present<'_> {
     /// which costs far more than reading an event.
     fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
         let visibility = &mut self.memory.visibility;
-        for position in
-            self.room.positions_of(VISIBILITY, "", visibility.searched.until(self.room.end()))
+        for position in self.room.positions_of(VISIBILITY, "", visibility.searched..self.room.end())
         {
             visibility.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
         }

@@ -147,7 +147,8 @@ impl Present<'_> {
 
     fn id_in_force(&mut self, event_type: &str, key: &str) -> Result<Option<EventId>, JobError> {
         let (state, unmerged) = (self.state_with_own()?, self.restricting_entries()?);
-        let restriction = self.room.positions_of(event_type, key, unmerged.into_iter()).pop();
+        let restriction =
+            unmerged.into_iter().rfind(|&it| self.room.key_at(it) == Some((event_type, key)));
         let id = restriction
             .map(|it| self.room.id_at(it))
             .or_else(|| self.room.get(state, event_type, key));

@@ -144,7 +144,7 @@ impl Present<'_> {
     /// The same for bans, which give way to a concurrent ban.
     pub(crate) fn bans_passed_over(&mut self, entry: Position) -> Result<Vec<Position>, JobError> {
         let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
-        let all = self.memory.revived_joins.restrictions_of(room, user).iter().copied();
+        let all = room.restrictions_of(user).into_iter();
         let bans = Vec::from_iter(all.filter(|&it| {
             room.membership_at(it) == Some(Membership::Ban) && !room.is_outlier_at(it)
         }));
@@ -249,7 +249,7 @@ impl Present<'_> {
         came_first: impl Fn(Position) -> bool,
     ) -> Result<Vec<Position>, JobError> {
         let (room, user) = (&*self.room, self.room.sender_at(event));
-        let removals = self.memory.revived_joins.restrictions_of(room, user).iter().copied();
+        let removals = room.restrictions_of(user).into_iter();
         let removals = Vec::from_iter(removals.filter(|&it| came_first(it)));
         if removals.is_empty() {
             return Ok(removals);
@@ -284,7 +284,7 @@ impl Present<'_> {
 
     fn kicks_outside_line(&mut self, entry: Position) -> Vec<Position> {
         let (room, user) = (&*self.room, self.room.key_at(entry).unwrap_or_default().1);
-        let kicks = self.memory.revived_joins.kicks_of(room, user);
+        let kicks = super::revived_joins::kicks_of(room, user);
         self.outside_line(entry, kicks)
     }
 

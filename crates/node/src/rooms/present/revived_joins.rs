@@ -38,11 +38,6 @@ const MAX_REMEMBERED: usize = 1 << 16;
 pub(super) struct RevivedJoins {
     /// What was found of each join and removal that were asked about, by whether that was undone.
     known: HashMap<(Position, Position, bool), Option<Revived>>,
-    /// By user, the kicks, bans and unbans, as far as the log has been `searched`.
-    restrictions: HashMap<String, Vec<Position>>,
-    /// The same for users' own leaves, but for those beyond a gap.
-    leaves: HashMap<String, Vec<Position>>,
-    searched: Position,
     overruled: Overruled,
     excuses: undone::Excuses,
     /// The removals that counted as [`undone`] when their servers were last asked about.
@@ -78,7 +73,7 @@ impl RevivedJoins {
             removals.extend(since_join.filter(|&it| is_forced(room, it)));
             let Some(join) = line(room, entry).find(|&it| is_join(room, it)) else { continue };
             removals.extend(self.undone_removals(room, view, entry, join)?);
-            let kicks = self.kicks_of(room, room.sender_at(join));
+            let kicks = kicks_of(room, room.sender_at(join));
             let (earlier, later) = kicks.split_at(kicks.partition_point(|&it| it < join));
             let (of_join, of_others): (Vec<Position>, Vec<_>) =
                 later.iter().partition(|&&it| room.replaced_at(it) == Some(join));
@@ -107,7 +102,7 @@ impl RevivedJoins {
         entry: Position,
         join: Position,
     ) -> Result<Vec<Position>, JobError> {
-        let all = self.restrictions_of(room, room.sender_at(join)).iter().copied();
+        let all = room.restrictions_of(room.sender_at(join)).into_iter();
         let ending = all.filter(|&it| is_forced(room, it) && ends_stay_of(room, it, join));
         let mut found = Vec::new();
         for removal in Vec::from_iter(ending.take(MAX_REMOVALS)) {
@@ -150,33 +145,6 @@ impl RevivedJoins {
             }
         }
         Ok(None)
-    }
-
-    /// All kicks and unbans of a user by other servers, the oldest first.
-    pub fn kicks_of(&mut self, room: &Room<Database>, user: &str) -> Vec<Position> {
-        let is_kick =
-            |&it: &_| room.membership_at(it) == Some(Membership::Leave) && is_forced(room, it);
-        self.restrictions_of(room, user).iter().copied().filter(is_kick).collect()
-    }
-
-    /// All kicks, bans and unbans of a user, the oldest first.
-    pub fn restrictions_of(&mut self, room: &Room<Database>, user: &str) -> &[Position] {
-        self.search(room);
-        self.restrictions.get(user).map_or(&[], Vec::as_slice)
-    }
-
-    fn search(&mut self, room: &Room<Database>) {
-        for event in std::mem::replace(&mut self.searched, room.end()).until(room.end()) {
-            let Some(("m.room.member", user)) = room.key_at(event) else { continue };
-            if room.effect_at(event) == Effect::Restricts {
-                self.restrictions.entry(user.into()).or_default().push(event);
-            } else if room.membership_at(event) == Some(Membership::Leave)
-                && room.verdict_at(event).is_ok()
-                && !room.is_assumed_at(event)
-            {
-                self.leaves.entry(user.into()).or_default().push(event);
-            }
-        }
     }
 
     fn note_closing(&mut self, room: &mut Room<Database>, view: &View) -> Result<(), JobError> {
@@ -255,6 +223,13 @@ impl Present<'_> {
         }
         Ok(false)
     }
+}
+
+/// All kicks and unbans of a user by other servers, the oldest first.
+pub(super) fn kicks_of(room: &Room<Database>, user: &str) -> Vec<Position> {
+    let is_kick =
+        |&it: &_| room.membership_at(it) == Some(Membership::Leave) && is_forced(room, it);
+    room.restrictions_of(user).into_iter().filter(is_kick).collect()
 }
 
 fn revived_after(

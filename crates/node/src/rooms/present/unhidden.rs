@@ -3,7 +3,7 @@
 //! A timeline judges each event as it passes. So whoever follows one has to be told of these, and of those
 //! whose content a waiting redaction has hidden for a while.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::EventId;
 use roomstate_protocol::parents::{Effect, Position};
@@ -72,7 +72,7 @@ impl Present<'_> {
         let room = &mut *self.room;
         // A failure of the disk surfaces in the commit.
         let noted = self.memory.hidden.by_sender(room).ok();
-        let (mut users, mut suspects) = (HashSet::new(), BTreeSet::new());
+        let mut suspects = BTreeSet::new();
         for (event_type, key) in
             room.differing_keys([before, after], usize::MAX).unwrap_or_default()
         {
@@ -93,17 +93,12 @@ impl Present<'_> {
             }
             match room.membership_at(old) {
                 Some(Membership::Join) => {}
-                Some(_) => drop(users.insert(key)),
+                Some(_) => suspects.extend(room.messages_of(&key)),
                 None if room.effect_at(old) == Effect::Restricts => suspects.extend(
                     room.events_between(&room.heads(), &[room.id_at(old)], usize::MAX, usize::MAX),
                 ),
                 None => {}
             }
-        }
-        if !users.is_empty() {
-            suspects.extend(
-                Position::FIRST.until(end).filter(|&it| users.contains(room.sender_at(it))),
-            );
         }
         suspects.retain(|&it| {
             it < end && room.effect_at(it) == Effect::Message && !room.is_outlier_at(it)

@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 
 use roomstate_event::server_of;
-use roomstate_protocol::parents::Position;
+use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Membership, Room};
 use roomstate_store::Database;
 
@@ -64,20 +64,24 @@ impl Present<'_> {
 
 impl RevivedJoins {
     fn is_beside_own_leave(&mut self, room: &Room<Database>, invite: Position) -> bool {
-        self.search(room);
         let known = &mut self.invites.beside;
         if known.len() >= MAX_REMEMBERED {
             known.clear();
         }
-        let Some(leaves) = self.leaves.get(room.sender_at(invite)) else { return false };
         let join = room.joins_behind(&[invite])[0];
-        let leaves = leaves[leaves.partition_point(|&it| it < join)..].iter().take(MAX_LEAVES);
-        let new = leaves.clone().filter(|&&it| !known.contains_key(&[invite, it]));
+        let own = room.positions_of(MEMBER, room.sender_at(invite), join..room.end());
+        let is_own_leave = |&it: &Position| {
+            room.membership_at(it) == Some(Membership::Leave)
+                && room.effect_at(it) == Effect::SetsState
+                && !room.is_assumed_at(it)
+        };
+        let leaves = Vec::from_iter(own.into_iter().filter(is_own_leave).take(MAX_LEAVES));
+        let new = leaves.iter().filter(|&&it| !known.contains_key(&[invite, it]));
         let pairs = Vec::from_iter(new.flat_map(|&it| [[invite, it], [it, invite]]));
         for (pair, order) in pairs.iter().step_by(2).zip(room.precede(&pairs).chunks(2)) {
             known.insert(*pair, order == [false; 2]);
         }
-        leaves.into_iter().any(|&it| known[&[invite, it]])
+        leaves.iter().any(|&it| known[&[invite, it]])
     }
 }
 
