@@ -100,7 +100,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn judge(args: &Args, program: &Path, library: &Path, seed: u64) -> Result<Outcome> {
     let prefix = format!("roomstate-simulation-{seed}-");
     let mut folder = tempfile::Builder::new().prefix(&prefix).tempdir()?;
-    let (home, again) = (folder.path().join("run"), folder.path().join("replay"));
+    // Servers store their folder's path, whose length decides where a page splits, and so when a disk is synced.
+    let (home, again) = (folder.path().join("run"), folder.path().join("2nd"));
     let mut outcome = launch(args, program, library, seed, &home)?;
     if args.twice && launch(args, program, library, seed, &again)?.digest != outcome.digest {
         outcome.passed = false;
