@@ -1,6 +1,6 @@
 //! Joining a room, and what a newcomer can be asked before it is a resident.
 
-use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 
 use axum::Json;
@@ -101,8 +101,14 @@ pub(super) async fn join(
         }
         return Ok(Json(last).into_response());
     }
-    let lines = statuses.map(|status| {
-        Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")
+    // A stop is no failure of the join, which goes on after a restart. So the answer breaks off, as in a crash.
+    let lines = statuses.map(move |status| {
+        let is_cut_short =
+            status.error.is_some() && status.withdrawn.is_none() && server.stop().is_requested();
+        match is_cut_short {
+            true => Err(io::Error::other("the server is stopping")),
+            false => Ok(serde_json::to_string(&status).unwrap_or_default() + "\n"),
+        }
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
 }
