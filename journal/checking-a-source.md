@@ -60,3 +60,8 @@ A source holds sends up until its gap is crossed. In `endless-gaps-silence-nobod
 
 The price is that an event may be made on parents that are up to a minute old, which any slow server does too. A waiting demotion still stops it. A crossing from before a restart does not count.
 In a room so large that a crossing takes over six seconds, the rest between crossings is longer than that minute, and sends wait for the difference.
+
+## Which power levels excuse an entry
+
+An entry under older power levels first kept our extremity for a merge, and then only if ours forbade it. Both lifted a ban on Synapse after honest events: an invite from a server that lagged,
+the second time with invites closed before the gap and opened within it. Now any of the newest 16 levels since ours may excuse it, which gives a liar nothing that citing them would not.

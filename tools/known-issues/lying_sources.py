@@ -289,6 +289,24 @@ def invite_under_earlier_levels_causes_no_merge():
     require({invite, ban} <= set(offer.cross().values()), "the ban is lifted, or the invite is lost")
 
 
+@must_hold
+def invite_that_only_later_levels_allow_again_causes_no_merge():
+    """Our last power levels forbid the moderator to invite, and the source allows it again within the gap. The moderator's server lags,
+    and invites under the levels before both. It bans a troll and is demoted. In the control the invite cites the last levels."""
+    offer = Offer()
+    moderator, earlier = offer.third, offer.auth_of(offer.third.user)
+    users = {offer.source.user: 100, moderator.user: 50}
+    with set_up():
+        offer.state[LEVELS, ""] = offer.server.send(offer.room, LEVELS, {"users": users, "invite": 60}, state_key="")
+    offer.auth = offer.auth_of(offer.source.user)
+    offer.add(offer.source, LEVELS, "", {"users": users, "invite": 0}, offer.auth)
+    offer.auth, auth = offer.auth_of(offer.source.user), offer.auth_of(moderator.user)
+    invite = offer.add(moderator, MEMBER, f"@friend:{moderator.name}", {"membership": "invite"}, auth if CONTROL else earlier)
+    ban = offer.add(moderator, MEMBER, TROLL, {"membership": "ban"}, auth)
+    offer.add(offer.source, LEVELS, "", {"users": {offer.source.user: 100}}, offer.auth)
+    require({invite, ban} <= set(offer.cross().values()), "the ban is lifted, or the invite is lost")
+
+
 @stated_limit
 def source_forges_no_leave_of_a_third_server_s_user():
     """The source signs the moderator's own leave. It is believed about such entries, since small servers lose their keys. In the control the state is true."""
@@ -402,5 +420,6 @@ run([source_forges_nothing_while_the_room_catches_up,
      crossing_that_waits_for_a_key_names_its_cause_and_cure,
      ban_by_a_server_that_has_lost_its_key_survives_a_crossing, edit_of_redacted_levels_survives_a_crossing,
      source_that_lacks_a_stranger_s_entries_causes_no_merge, invite_under_earlier_levels_causes_no_merge,
+     invite_that_only_later_levels_allow_again_causes_no_merge,
      source_forges_no_leave_of_a_third_server_s_user, plain_member_chooses_no_state,
      ban_by_a_server_that_is_down_survives_a_crossing, plain_member_misleads_no_source_into_a_removal, endless_gaps_silence_nobody], seconds=240)

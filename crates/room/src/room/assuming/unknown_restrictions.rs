@@ -7,6 +7,9 @@ use roomstate_rules::Key;
 use crate::room::restrictions::cited;
 use crate::{Effect, Log, Position, Room};
 
+/// How many of the newest power levels within a gap may excuse an entry.
+const MAX_LEVELS_TRIED: usize = 16;
+
 impl<L: Log> Room<L> {
     /// Whether the state after `head` has a restriction that `assumed` neither has nor has replaced.
     pub fn has_restriction_unknown_to(&mut self, head: Position, assumed: StateId) -> bool {
@@ -23,7 +26,7 @@ impl<L: Log> Room<L> {
 
     /// Whether `assumed` differs from the state after `head` in a way that no later events explain. It has dropped
     /// an entry that a user of the `own` server has sent, or put an older one in its place, or somebody has acted
-    /// in it under other power levels, in a way that ours forbid. Only a merge can tell whether that was state
+    /// in it under other power levels, in a way that ours and all later ones forbid. Only a merge can tell whether that was state
     /// resolution or a lie.
     ///
     /// Other servers' entries do not count. An honest Synapse lacks those whose keys were lost before it came, and
@@ -32,13 +35,21 @@ impl<L: Log> Room<L> {
         let states = self.beside(head, assumed);
         let (history, mut is_set_back) = (&self.dag.history, false);
         let levels = history.get(states[0], Key::POWER_LEVELS);
+        // An honest merge may have judged an entry by any levels since ours, and a liar could have cited those.
+        let newer = line(history, Key::POWER_LEVELS, history.get(states[1], Key::POWER_LEVELS));
+        let newer = newer.take_while(|&it| {
+            levels.is_some_and(|ours| may_follow(history, Key::POWER_LEVELS, Some(it), ours))
+        });
+        let since_ours = Vec::from_iter(levels.into_iter().chain(newer.take(MAX_LEVELS_TRIED)));
         let evades_levels = |key, entry| {
             let cited = cited(history, entry, Key::POWER_LEVELS);
             history.is_outlier(entry)
                 && history.sender_at(entry) != key
                 && levels.is_some_and(|it| {
                     !may_follow(history, Key::POWER_LEVELS, cited, it)
-                        && !self.passes_with(Position::of(entry), Position::of(it))
+                        && !since_ours
+                            .iter()
+                            .any(|&it| self.passes_with(Position::of(entry), Position::of(it)))
                 })
         };
         history.visit_differing_entries(states, |key, [ours, theirs]| {
@@ -60,11 +71,15 @@ impl<L: Log> Room<L> {
 /// `auth_events`. Join rules and ACLs cite no earlier ones, so there only the timestamps tell.
 fn may_follow(history: &History, key: Key, newer: Option<Event>, older: Event) -> bool {
     let cites_earlier = key == Key::POWER_LEVELS || history.names().name(key).0 == "m.room.member";
-    let replaced = |&event: &Event| match history.is_outlier(event) {
-        true => cited(history, event, key),
-        false => history.replaced_by(event),
-    };
-    let mut line = std::iter::successors(newer, replaced).take_while(|&it| it >= older);
+    let mut line = line(history, key, newer).take_while(|&it| it >= older);
     let is_later = |it| history.timestamp_of(it) >= history.timestamp_of(older);
     line.any(|it| it == older || !cites_earlier && history.is_outlier(it) && is_later(it))
+}
+
+/// An entry, the one that it has replaced as far as is known, and so on.
+fn line(history: &History, key: Key, newest: Option<Event>) -> impl Iterator<Item = Event> {
+    std::iter::successors(newest, move |&event| match history.is_outlier(event) {
+        true => cited(history, event, key),
+        false => history.replaced_by(event),
+    })
 }
