@@ -154,7 +154,7 @@ def newcomer_joins_a_large_old_room_on_fresh_witnesses():
     proof = ada.join(f"#lobby:{home.name}")["org.roomstate.join"]
     joined_s = time.monotonic() - began
     message = ada.say(room)
-    await_event(home, message, PATIENCE_S)
+    await_event(home, message, 60)
     heard_s = time.monotonic() - began
     is_verified = proof["basis"] == "witnesses" and set(proof["witnesses"]) == {it.name for it in witnesses}
     require(is_verified, f"the join took {joined_s:.1f} s, and rests on {proof}")

@@ -238,11 +238,11 @@ def write_after_a_step(step=20, stepped="$second"):
     return story
 
 
-def membership_after_a_step(step=20, first="join", then="leave", mended_at=50):
+def membership_after_a_step(step=20, first="join", then="leave", mended_at=50, by="b@S1"):
     """The user has left, and its join is back. So it reads on, and a new join makes no event."""
     story = Story()
     for name, at, membership in ("$first", 5, first), ("$second", 10, then), ("$third", mended_at, "leave"):
-        story.event(name, at, "b@S1", MEMBER, "@b:S1", membership)
+        story.event(name, at, by if name == "$second" else "b@S1", MEMBER, "@b:S1", membership)
     story.events["$second"]["ts"] -= step * 1000
     story.sync(20, "b@S1", [story.event("$message", 15, "a@S2", MESSAGE, value="words")])
     story.call("member", 21, "b@S1", change="join", target="@b:S1")
@@ -433,6 +433,7 @@ class SelfTest(unittest.TestCase):
     def test_a_change_may_lose_to_an_earlier_one_with_a_later_timestamp(self):
         self.assert_narrow(write_after_a_step, {9, 19}, {"step": 3}, {"stepped": "$first"})
         self.assert_narrow(membership_after_a_step, {149, 150}, {"step": 3}, {"first": "invite"}, {"then": "ban"}, {"mended_at": 12})
+        self.assert_narrow(membership_after_a_step, {150}, {"by": "a@S2"})
 
     def test_a_dummy_event_may_come_during_the_last_reads(self):
         self.assert_narrow(late_event, {20, 113}, {"kind": MESSAGE}, {"made_at": 99}, {"read_at": 110})
