@@ -142,6 +142,8 @@ These are in the order in which they happened.
 - [large-storms.md](large-storms.md): how members crushed their popular witnesses on 96 machines, and what is left of that.
 - [four-thousand-servers.md](four-thousand-servers.md): why those runs could not pass, and what 96 and 500 machines did with more cores.
 - [merge-budget.md](merge-budget.md): one queue for far events, and why a server still leaves some out of its parents.
+- [an-honest-storm.md](an-honest-storm.md): counting every newcomer, with witness lists that do not foresee the faults.
+- [where-the-storm-s-time-goes.md](where-the-storm-s-time-goes.md): the standard storm beside its limits, and an index in place of two passes over the room.
 - [heal-in-slices.md](heal-in-slices.md): what ended the collapse, and the seconds in which every resident stood still.
 
 ## Synapse and real rooms
@@ -1105,3 +1107,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A stranger's two keys split a room without notaries](bugs/two-keys-split-a-room-without-notaries.md).
 - [Two refills in a row lost the judgement of a redaction](bugs/two-refills-in-a-row-lost-a-judgement.md).
 - [A banned server's withheld content kept a room loaded](bugs/withheld-content-kept-a-room-loaded.md).
+- [A crossing skipped messages that were sent together right after its gap](bugs/a-crossing-skipped-siblings-after-its-gap.md).
+- [A member's user never got the room in `/sync`, if its join was merged late](bugs/a-join-that-was-merged-late-never-reached-sync.md).
+- [A slow clock gives a stranger the room of a lost name](bugs/a-slow-clock-gives-a-stranger-a-lost-name-s-room.md).
