@@ -136,6 +136,7 @@ So the loop stays unoptimised, and that one test runs in the profile `optimised`
 - **Only the build and the installation come before the tests.** The lints, the earlier versions, the optimised build, the release and the judge have no clock. They run under `SCHED_IDLE`, on the cores that the
   build's chain leaves free. `nice` would not do, since it outweighs the servers' own idle threads.
 - **The earlier versions** are built side by side, and only their core is optimised. All four take 2,800 s of processor time, and 32 scenarios of upgrades held with them.
-- **The tests and the scenarios run three at once for every two cores.** No lane with a clock runs beside the tests: see [tests on a slow machine](tests-on-a-slow-machine.md).
-- **The other lanes run beside the scenarios.** Under load they took 473 s (faults), 450 s (the module and the audit), 306 s (surfaces), 222 s (interop) and 15 s (clients).
+- **The tests run three at once for every two cores.** No lane with a clock runs beside the tests: see [tests on a slow machine](tests-on-a-slow-machine.md).
+- **The scenarios run last, alone, optimised, and three at once for four cores.** Unoptimised, 48 at once and beside the other lanes, they took 450 s, but `room-gets-its-turn-among-128-busy-ones` failed in both runs.
+  Under load the other lanes took 473 s (faults), 450 s (the module and the audit), 306 s (surfaces), 222 s (interop) and 15 s (clients).
 - **Long scenarios begin first.** A file of measured times would go stale, so the runner goes by each file's time limit.

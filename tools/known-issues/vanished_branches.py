@@ -87,7 +87,7 @@ def upgraded_member_passes_on_a_vanished_ban():
         earlier = "ROOMSTATE_E11930F4_BIN"
 
     lib.members.Server = Earlier
-    room = Room("F G")
+    room = Room("F G", resident=Earlier)
     member = room.newcomer(["--threshold=1"])
     follow_after_a_vanished_ban(room, member)
 
