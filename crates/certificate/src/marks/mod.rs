@@ -142,7 +142,7 @@ pub enum Judgement {
     Rejected,
     /// It evades a restriction.
     Hidden,
-    /// Only a restriction that is not merged yet forbids it.
+    /// Only a restriction that is not merged yet forbids it, or the question is [about descent](Question::is_about_descent).
     Wait,
     /// It is shown.
     Shown,
@@ -150,6 +150,27 @@ pub enum Judgement {
     RedactsOwn,
     /// It is a redaction that is shown, and reaches anybody's events.
     RedactsAny,
+}
+
+impl Question {
+    /// Whether it asks only who leads to some events. No base then has a level above [`Level::None`].
+    pub fn is_about_descent(&self) -> bool {
+        !self.events.is_empty() && self.events.iter().all(Listed::is_bare)
+    }
+}
+
+impl Listed {
+    const ANY_STATE: Hash = Hash([u8::MAX; 32]);
+
+    /// An event of which the asker knows only the ID. It gets a mark only in a question [about descent](Question::is_about_descent).
+    pub fn bare(id: EventId) -> Self {
+        Self { id, state_hash: Self::ANY_STATE }
+    }
+
+    /// Whether it is [bare](Self::bare).
+    pub fn is_bare(&self) -> bool {
+        self.state_hash == Self::ANY_STATE
+    }
 }
 
 impl Span {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
-use roomstate_certificate::marks::{Answer, BaseLevel, Judgement, Mark, Question, Word};
+use roomstate_certificate::marks::{Answer, BaseLevel, Judgement, Level, Mark, Question, Word};
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_protocol::admission::Sender;
@@ -13,7 +13,7 @@ use roomstate_protocol::witness::{self, COSTLY_FEED_MERGE, MAX_QUESTION_HEADS};
 use roomstate_room::moves::{Descent, Move, MoveLimits, Walk};
 use roomstate_room::{Position, StateId};
 
-use super::requests::require_at_most;
+use super::requests::{require_at_most, until_resolved};
 use super::{Feeds, judgements, packing};
 use crate::{JobError, LiveRoom, Priority};
 
@@ -45,6 +45,13 @@ pub(super) async fn marks(
     // This waits for the heads and for their merge, and refuses heads that rest on an assumption.
     let heads = witness::Question::Feed { heads: question.heads.clone(), unmerged: Vec::new() };
     let word = Word::Statement(feeds.witness.answer(&room, heads, request.address).await?.signed);
+    if question.is_about_descent() {
+        until_resolved(&room, question.bases.concat()).await?;
+        let (asked, payer) = (question.clone(), asker.clone());
+        let job = move |room: &mut LiveRoom| descent_alone(room, &payer, &asked, word);
+        let answer = room.run_as(asker, Priority::Feed, job).await?;
+        return Ok(answer.sign(&question, Vec::new(), feeds.client.signing_key()).to_bytes());
+    }
 
     let (asked, payer) = (question.clone(), asker.clone());
     let job = move |room: &mut LiveRoom| survey(room, &payer, &asked);
@@ -91,6 +98,30 @@ fn survey(room: &mut LiveRoom, asker: &Sender, question: &Question) -> Result<Su
     }
     let descents = descents(room, difference.walk(), &question.heads, &events);
     Ok(Survey { levels: levels[..question.bases.len()].into(), descents, missing })
+}
+
+/// Says who leads to the events. That takes no base's state, so a base may be any set of events.
+fn descent_alone(
+    room: &mut LiveRoom,
+    asker: &Sender,
+    question: &Question,
+    word: Word,
+) -> Result<Answer, JobError> {
+    require_access(room, asker, question)?;
+    let ids = Vec::from_iter(question.events.iter().map(|it| it.id));
+    let mark = |is_in| Mark { judgement: Judgement::Wait, is_in, new_for: 0 };
+    let are_in = packing::are_ancestors(room, &ids, &question.heads);
+    let mut marks = Vec::from_iter(are_in.into_iter().map(mark));
+    for (index, base) in question.bases.iter().enumerate() {
+        sealed_positions(room, base).ok_or_else(was_repaired)?;
+        for (mark, is_old) in marks.iter_mut().zip(packing::are_ancestors(room, &ids, base)) {
+            mark.new_for |= u32::from(!is_old) << index;
+        }
+    }
+    // The room has all ancestors of the heads and the bases, so none leads to an event that it lacks.
+    let level = BaseLevel { level: Level::None, is_far: false, is_crossed: false };
+    let marks = marks.into_iter().map(Some).collect();
+    Ok(Answer { word, levels: vec![level; question.bases.len()], marks })
 }
 
 fn require_access(

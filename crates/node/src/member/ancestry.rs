@@ -6,13 +6,18 @@ use std::convert::identity;
 use std::time::Duration;
 
 use roomstate_certificate::Policy;
+use roomstate_certificate::marks::{Listed, MAX_LISTED, Question, Span};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Lane, now};
-use roomstate_protocol::feed::wire::{AncestryRequest, MAX_PAGE_STARTS, Place, PlaceRequest};
+use roomstate_protocol::feed::view::Count;
+use roomstate_protocol::feed::wire::{
+    AncestryRequest, MAX_HEADS, MAX_PAGE_STARTS, Place, PlaceRequest,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
+use super::marks::{ROUNDS, not_alike};
 use super::quorum::Requests;
 use super::{Inner, Member, MemberError, Services, TIMERS};
 use crate::room_path;
@@ -20,8 +25,6 @@ use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
 pub(super) const MAX_ANSWER_BYTES: usize = 64 << 10;
-/// How often notaries that differ are asked. An event may be on its way to one of them.
-const ROUNDS: usize = 3;
 
 impl Member {
     /// Whether `user`, whose join this member began with, is in the room now. The member's own state is
@@ -51,7 +54,7 @@ impl Inner {
         events: &[EventId],
         of: &[EventId],
     ) -> Result<BTreeSet<EventId>, MemberError> {
-        self.ask_ancestry(events, of, false, TIMERS.join.join_doubt).await
+        self.ask_descent(events, of, TIMERS.join.join_doubt).await
     }
 
     /// The same about the heads from before a gap. All members have their gaps at once, so they must not
@@ -61,7 +64,7 @@ impl Inner {
         events: &[EventId],
         held: &[EventId],
     ) -> Result<BTreeSet<EventId>, MemberError> {
-        self.ask_ancestry(events, held, false, TIMERS.feed.member_gap_hedge).await
+        self.ask_descent(events, held, TIMERS.feed.member_gap_hedge).await
     }
 
     /// Those of some messages that precede the loss of the right which `entry` takes from them.
@@ -71,6 +74,37 @@ impl Inner {
         entry: Option<EventId>,
     ) -> Result<BTreeSet<EventId>, MemberError> {
         self.ask_ancestry(messages, entry.as_slice(), true, TIMERS.join.join_doubt).await
+    }
+
+    async fn ask_descent(
+        &self,
+        events: &[EventId],
+        of: &[EventId],
+        hedge: Duration,
+    ) -> Result<BTreeSet<EventId>, MemberError> {
+        let mut ancestors = BTreeSet::new();
+        for of in of.chunks(MAX_HEADS) {
+            for events in events.chunks(MAX_LISTED) {
+                let question = self.descent_question(events, &[of]);
+                let is_decided = |count: &Count| count.led_to_by(0).is_some();
+                let agreement = self.ask_marks(question, hedge, is_decided).await?;
+                ancestors.extend(agreement.count().led_to_by(0).ok_or_else(not_alike)?);
+            }
+        }
+        Ok(ancestors)
+    }
+
+    /// Asks which of some events each base leads to. Every answer has a state too, so the heads are ours, or
+    /// else one event of the first base: either state is cheap, and the witness has it if it has that base.
+    pub(super) fn descent_question(&self, events: &[EventId], bases: &[&[EventId]]) -> Question {
+        let in_order = |ids: &[EventId]| Vec::from_iter(BTreeSet::from_iter(ids.iter().copied()));
+        let bases = Vec::from_iter(bases.iter().map(|it| in_order(it)));
+        let mut heads = in_order(&self.view.borrow().progress.head_ids());
+        if !bases.contains(&heads) {
+            heads = bases.iter().flatten().take(1).copied().collect();
+        }
+        let events = in_order(events).into_iter().map(Listed::bare).collect();
+        Question { create: self.create.id(), heads, bases, span: Span::ALL, events }
     }
 
     async fn ask_ancestry(
@@ -135,8 +169,7 @@ impl Inner {
             }
             sleep(TIMERS.join.join_doubt).await;
         }
-        self.contacts.lock().have_notaries_differed = true;
-        Err(MemberError::unanswered("the room's notaries contradict each other"))
+        Err(self.notaries_differ())
     }
 }
 
@@ -166,8 +199,10 @@ impl Services {
                 sending.await?.json().await.map(|response| read(witness, response))
             }
         });
-        requests.hedging_after(hedge).until_alike(policy.threshold(), are_alike).await.ok_or_else(
-            || MemberError::unanswered("too few of this server's witnesses have answered alike"),
-        )
+        requests
+            .hedging_after(hedge)
+            .until_alike(policy.threshold(), are_alike)
+            .await
+            .ok_or_else(not_alike)
     }
 }

@@ -30,6 +30,7 @@ mod last_pages;
 mod left_branch;
 mod links;
 mod lost_restrictions;
+mod marks;
 mod notaries;
 mod old_redactions;
 mod outgoing;

@@ -107,6 +107,29 @@ impl<'a, T: 'a> Requests<'a, T> {
 }
 
 impl<'a, T: 'a> Requests<'a, Result<T, ClientError>> {
+    /// The witnesses' latest answers, once `at_least` of them `are_enough`, or else once all have been heard.
+    /// Until then they are asked again, since an event may be on its way to some of them.
+    pub async fn until_enough(
+        mut self,
+        at_least: usize,
+        are_enough: impl Fn(&BTreeMap<ServerName, T>) -> bool,
+    ) -> BTreeMap<ServerName, T> {
+        let mut answers = BTreeMap::new();
+        while let Some((witness, answer)) = self.next().await {
+            let answer = answer.inspect_err(|error| self.note_failure(witness.clone(), error));
+            let Ok(answer) = answer else { continue };
+            answers.insert(witness, answer);
+            if answers.len() >= at_least {
+                if are_enough(&answers) {
+                    break;
+                }
+                self.ask_the_rest();
+                answers.keys().for_each(|witness| self.ask_again(witness.clone(), Duration::ZERO));
+            }
+        }
+        answers
+    }
+
     /// The first answer that `threshold` witnesses give alike, with the others that are like it.
     /// Witnesses that differ are asked again, since an event may be on its way to some of them.
     pub async fn until_alike(

@@ -8,7 +8,7 @@ use futures::future::select_ok;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::{ServerName, server_of};
 use roomstate_federation::{ClientError, now};
-use roomstate_protocol::feed::wire::{AncestryRequest, JoinedUserRequest};
+use roomstate_protocol::feed::wire::JoinedUserRequest;
 use roomstate_protocol::join::ChosenBy;
 use roomstate_room::SERVER_ACL;
 use serde::Serialize;
@@ -28,7 +28,10 @@ const LASTING_PERIODS: usize = 3;
 
 impl Inner {
     /// What a notary of another family than the `first` answers, if one does so soon.
-    async fn second_opinion<T: Send, F: Future<Output = Result<T, ClientError>> + Send>(
+    pub(super) async fn second_opinion<
+        T: Send,
+        F: Future<Output = Result<T, ClientError>> + Send,
+    >(
         &self,
         first: &ServerName,
         ask: impl Fn(ServerName) -> F + Sync,
@@ -113,10 +116,11 @@ impl Member {
     ) -> Result<ServerName, MemberError> {
         let mut others = self.before_witnesses(self.contacts.lock().in_order(&[]));
         others.retain(|it| self.policy.families.are_independent(first, it));
-        let of = events.iter().map(|it| it.pdu.id()).collect();
-        let question = &AncestryRequest { events: Vec::new(), of, of_first_loss: false };
+        // A server answers that only once it has resolved the base.
+        let ids = Vec::from_iter(events.iter().map(|it| it.pdu.id()));
+        let question = &self.descent_question(&ids, &[&ids]);
         let ask = async |server: ServerName| {
-            let asking = self.post(&server, "ancestry", question).send();
+            let asking = self.marks_request(&server, question).send();
             let handing = async {
                 sleep(TIMERS.join.join_doubt / 2).await;
                 match self.hand_to(server, events, commitment).await? {

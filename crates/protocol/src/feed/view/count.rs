@@ -10,9 +10,9 @@ use roomstate_event::{EventId, Keys, ServerName};
 #[derive(Debug)]
 pub struct Count<'a> {
     pub(super) question: &'a Question,
-    answers: Vec<&'a Answer>,
-    state_hash: Hash,
-    threshold: usize,
+    pub(super) answers: Vec<&'a Answer>,
+    pub(super) state_hash: Hash,
+    pub(super) threshold: usize,
 }
 
 /// Whose answers a member counts.
@@ -126,7 +126,7 @@ impl<'a> Count<'a> {
 }
 
 /// The least of the values that have enough votes. Each of those has an honest witness's.
-fn agreed<T: Ord>(votes: impl Iterator<Item = T>, threshold: usize) -> Option<T> {
+pub(super) fn agreed<T: Ord>(votes: impl Iterator<Item = T>, threshold: usize) -> Option<T> {
     let mut counts = BTreeMap::new();
     votes.for_each(|vote| *counts.entry(vote).or_insert(0) += 1);
     counts.into_iter().find(|(_, count)| *count >= threshold).map(|(vote, _)| vote)

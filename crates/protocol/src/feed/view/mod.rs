@@ -14,6 +14,7 @@ mod count;
 mod ledger;
 #[cfg(test)]
 mod model;
+mod poll;
 mod trail;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::count::Tally;
 pub use self::count::{Count, Voters};
 pub use self::ledger::{Decided, Entry, Ledger, MoveNumber, Selection};
+pub use self::poll::{Agreement, Facts};
 pub use self::trail::Stop;
 use self::trail::Trail;
 

@@ -1,0 +1,83 @@
+//! A question that a member has put to its witnesses itself, and what it reads from their marks outside a move.
+
+use std::collections::BTreeSet;
+
+use roomstate_certificate::Hash;
+use roomstate_certificate::marks::{Answer, BaseLevel, Judgement, Level, Listed, Question};
+use roomstate_event::EventId;
+
+use super::count::{Count, agreed};
+
+/// A question with the answers of its [`Count`], which it owns.
+#[derive(Clone, Debug)]
+pub struct Agreement {
+    question: Question,
+    answers: Vec<Answer>,
+    state_hash: Hash,
+    threshold: usize,
+}
+
+/// What enough witnesses state alike of one listed event. A part is `None` if too few do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Facts {
+    /// The event. Its state hash is true if any part is known, unless the question is about descent.
+    pub listed: Listed,
+    /// What a timeline does with it at the heads.
+    pub judgement: Option<Judgement>,
+    /// Whether the heads lead to it.
+    pub is_in: Option<bool>,
+}
+
+impl Agreement {
+    /// The question.
+    pub fn question(&self) -> &Question {
+        &self.question
+    }
+
+    /// The count, without another check of the signatures.
+    pub fn count(&self) -> Count<'_> {
+        let Self { question, answers, state_hash, threshold } = self;
+        Count {
+            question,
+            answers: answers.iter().collect(),
+            state_hash: *state_hash,
+            threshold: *threshold,
+        }
+    }
+}
+
+impl From<Count<'_>> for Agreement {
+    fn from(Count { question, answers, state_hash, threshold }: Count) -> Self {
+        let answers = answers.into_iter().cloned().collect();
+        Self { question: question.clone(), answers, state_hash, threshold }
+    }
+}
+
+impl Count<'_> {
+    /// What is known of each listed event, in the order of the list.
+    pub fn facts(&self) -> impl Iterator<Item = Facts> {
+        self.question.events.iter().enumerate().map(|(index, &listed)| {
+            let marks = || self.answers.iter().filter_map(|it| it.marks[index]);
+            Facts {
+                listed,
+                judgement: agreed(marks().map(|it| it.judgement), self.threshold),
+                is_in: agreed(marks().map(|it| it.is_in), self.threshold),
+            }
+        })
+    }
+
+    /// The listed events that the base with this index leads to, unless one is undecided.
+    pub fn led_to_by(&self, base: usize) -> Option<BTreeSet<EventId>> {
+        let mut ancestors = BTreeSet::new();
+        for tally in self.question.bases.get(base).map(|_| self.tallies(base))? {
+            ancestors.extend((!tally.is_new?).then_some(tally.id));
+        }
+        Some(ancestors)
+    }
+
+    /// How complete the list is for the base with this index.
+    pub fn level_of(&self, base: usize) -> BaseLevel {
+        let unknown = BaseLevel { level: Level::Unknown, is_far: false, is_crossed: false };
+        self.question.bases.get(base).map_or(unknown, |_| self.level(base))
+    }
+}
