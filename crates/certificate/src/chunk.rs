@@ -191,6 +191,26 @@ pub fn check_entry(
     Ok(check(proof, room, state_hash, Range::entry(event_type, state_key))?.pop())
 }
 
+/// Encodes the proof of one entry without its event. `leaf` is what lies at the end of the way to that entry.
+pub fn write_id(proof: &Proof, leaf: Option<(Path, EventId)>) -> Vec<u8> {
+    let contents = leaf.map(|(path, id)| Contents::Outsider(path, id));
+    write(proof, contents.unwrap_or_else(|| Contents::Events(pack(Vec::new()))))
+}
+
+/// The ID in one entry of the state with this hash, from what [`write_id`] has made.
+pub fn check_id(proof: &[u8], state_hash: Hash, entry: Range) -> Result<Option<EventId>, Invalid> {
+    let input = &mut Decoder::of_kind(proof, Kind::Chunk)?;
+    let proof = Proof(input.list(entry.depth, Decoder::hash)?);
+    let leaf = match input.flag()? {
+        true => Some((Path(input.hash()?.0), input.id()?)),
+        false => input.input.count(0).map(|_| None)?,
+    };
+    input.input.finish()?;
+    let hashed = leaf.map(|(path, id)| (path, state_leaf(&path, &id)));
+    proof.check(state_hash, &entry.path, hashed.as_slice())?;
+    Ok(leaf.filter(|it| it.0 == entry.path).map(|it| it.1))
+}
+
 /// The hashes of all that a state has beside some entries, whose chunks have been checked: those of the
 /// largest subtrees without any of their paths. Two states have the same if they differ in nothing else.
 pub fn beside(state_hash: Hash, chunks: &[(Range, Vec<u8>)]) -> Result<BTreeSet<Hash>, Invalid> {

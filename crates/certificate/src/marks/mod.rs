@@ -4,6 +4,7 @@
 //! for each *base*, a set of heads that some member has, how complete the list is. Witnesses need not agree on
 //! all of it: a member believes each single fact that enough of them state alike.
 
+mod copies;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 use roomstate_event::{EventId, Keys, ServerName, SigningKey, VerifyingKey};
 use roomstate_trie::Hash;
 
+pub use self::copies::{pack_copies, unpack_copies};
 use crate::invalid::require;
 use crate::statement::Purpose;
 use crate::{At, Claim, Freshness, Invalid, Signature, Signed, SignedAttestation};

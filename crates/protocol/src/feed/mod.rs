@@ -9,6 +9,7 @@ mod holders;
 pub mod publisher;
 pub mod quiet;
 mod recency;
+pub mod updates;
 pub mod view;
 pub mod wire;
 

@@ -81,6 +81,21 @@ impl<L: Log> Room<L> {
         Ok(proof.ok_or(DecodeError("one event does not fit in a chunk"))?)
     }
 
+    /// The same without the event, for [`chunk::check_id`].
+    pub fn prove_id(&mut self, state: StateId, entry: Range) -> Vec<u8> {
+        self.dag.history.tidy();
+        self.recall_tries(state);
+        let dag = &mut self.dag;
+        let (mut trie, root) =
+            dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
+        let Ok((node, proof)) = subtree(&mut trie, root, entry.path(), entry.depth());
+        let leaf = match trie.open(node, proof.0.len()) {
+            Ok(Node::Leaf(leaf)) => Some((trie.path(leaf), Position::new(leaf as usize))),
+            _ => None,
+        };
+        chunk::write_id(&proof, leaf.map(|(path, event)| (path, self.id_at(event))))
+    }
+
     /// The first part of [`chunk`](Self::chunk), which reads no event.
     pub fn begin_chunk(&mut self, state: StateId, range: Range) -> BegunChunk {
         self.dag.history.tidy();
