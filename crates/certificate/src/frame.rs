@@ -109,6 +109,15 @@ impl UncheckedSignatures {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    /// The event with them, unless they make it too large to be read, as those of a padded redacted copy could.
+    pub(crate) fn added_to(&self, pdu: &Pdu) -> Pdu {
+        let sign = |copy: Pdu, (server, key_id, bytes): &(String, String, _)| {
+            copy.with_signature(server, key_id, *bytes)
+        };
+        let copy = self.0.iter().fold(pdu.clone(), sign);
+        if copy.check_size().is_ok() { copy } else { pdu.clone() }
+    }
 }
 
 impl SealedEvent {
@@ -118,14 +127,9 @@ impl SealedEvent {
         Self { pdu: copy.retain_signatures(|_, _| false), record, is_shown: false, signatures }
     }
 
-    /// The event with its signatures, for a server that checks them. It has none if they make it too
-    /// large to be read, as those of a padded redacted copy could.
+    /// The event with its signatures, for a server that checks them.
     pub fn signed_copy(&self) -> Pdu {
-        let sign = |copy: Pdu, (server, key_id, bytes): &(String, String, _)| {
-            copy.with_signature(server, key_id, *bytes)
-        };
-        let copy = self.signatures.0.iter().fold(self.pdu.clone(), sign);
-        if copy.check_size().is_ok() { copy } else { self.pdu.clone() }
+        self.signatures.added_to(&self.pdu)
     }
 
     /// The form in which a member stores it.

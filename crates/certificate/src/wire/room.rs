@@ -39,7 +39,7 @@ impl RoomRef {
     }
 
     /// Checks that a resident would take this copy of an event into the room.
-    pub(crate) fn check_copy(&self, pdu: &Pdu) -> Result<(), Invalid> {
+    pub fn check_copy(&self, pdu: &Pdu) -> Result<(), Invalid> {
         check_copy(pdu, self.create, self.version, &self.room_id)
             .map_err(|error| Invalid::Event(pdu.id(), error))
     }
