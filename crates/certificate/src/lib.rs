@@ -23,6 +23,7 @@ mod statement;
 pub mod steps;
 mod trust;
 mod verify;
+mod way;
 mod wire;
 
 pub use attestation::{Attestation, SignedAttestation};
@@ -42,6 +43,7 @@ pub use statement::{
 pub use steps::{Conditional, check_fraud};
 pub use trust::{Checkpoint, Policy, Trust};
 pub use verify::{Verifier, verify};
+pub use way::{MAX_WAY, check_way, pack_way};
 pub use wire::{Kind, RoomRef};
 
 #[cfg(doctest)]

@@ -8,7 +8,7 @@
 use std::collections::HashSet;
 
 use futures::future::join_all;
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::JudgedEvent;
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Membership, Position, StateId};
 use roomstate_store::tables::POLICY_ANSWERS;
@@ -54,10 +54,10 @@ pub async fn read_with_answers<T, F: Future<Output = Result<(T, Awaited), JobErr
 /// The list is empty in a room without a policy entry.
 pub(crate) fn hide_unapproved(
     room: &mut LiveRoom,
-    events: &mut [SealedEvent],
+    events: &mut [JudgedEvent],
 ) -> Result<Vec<Approval>, JobError> {
     let Some(policy) = RoomPolicy::of_present(room)? else { return Ok(Vec::new()) };
-    let judge = |event: &mut SealedEvent| {
+    let judge = |event: &mut JudgedEvent| {
         if !event.is_shown {
             return Ok(Approval::Given);
         }

@@ -7,14 +7,14 @@ use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
-use roomstate_certificate::frame::{Age, SealedEvent};
-use roomstate_certificate::{Hash, Link};
+use roomstate_certificate::frame::Age;
+use roomstate_certificate::{Hash, JudgedEvent};
 use roomstate_event::{EventId, Pdu, base64};
 use roomstate_protocol::sync::wire;
 use roomstate_room::assumed::Source;
 use roomstate_room::{Position, Reach};
 
-use crate::member::{Cursor, Ending, Member};
+use crate::member::{Cursor, Ending, Frontier, Member};
 use crate::policy::{Awaited, hide_unapproved, read_with_answers};
 use crate::policy_server::Approval;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -26,7 +26,7 @@ const FINGERPRINTED: usize = 256;
 /// So far back a resident looks for events that the member before it may have given. A long partition fits.
 const SEARCHED_FOR_BRANCHES: usize = 40_000;
 /// A token for scrolling back names at most this many events, so that it fits in the 8 KiB that proxies take.
-const MAX_LINKS: usize = 64;
+const MAX_NAMED: usize = 64;
 
 /// Where a client is in a room.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,8 +35,8 @@ pub enum Token {
     Member(Cursor),
     /// A place in a resident's log.
     After(LogCursor),
-    /// These events and their ancestors, going backwards.
-    Below(Vec<Link>),
+    /// Some events and their ancestors, going backwards.
+    Below(Frontier),
     /// The same for more events than a token can name. The member keeps them under this hash.
     Kept(Hash),
     /// This event and all before it in a resident's log, with the log's fingerprint there.
@@ -59,7 +59,7 @@ pub struct LogCursor {
 /// Some events, and where to go on from.
 pub struct Batch {
     /// The events.
-    pub events: Vec<SealedEvent>,
+    pub events: Vec<JudgedEvent>,
     /// Where the next batch begins, if there is one.
     pub next: Option<Token>,
     /// Whether events between the token that was given and these are missing.
@@ -86,14 +86,10 @@ impl Timeline {
                 let from =
                     from.map(|it| if let Token::Member(cursor) = it { cursor } else { unknown });
                 let mut page = member.timeline(from, limit as u64).await?;
-                page.is_limited |= member.hide_unapproved(page.events.iter_mut().collect()).await?;
+                let mut events = Vec::from_iter(page.events.into_iter().map(JudgedEvent::from));
+                page.is_limited |= member.hide_unapproved(events.iter_mut().collect()).await?;
                 let next = Some(Token::Member(page.next));
-                Ok(Batch {
-                    events: page.events,
-                    next,
-                    is_limited: page.is_limited,
-                    has_gap: page.has_gap,
-                })
+                Ok(Batch { events, next, is_limited: page.is_limited, has_gap: page.has_gap })
             }
             (Self::Resident(room, member), Some(Token::Member(cursor))) => {
                 let member = member.as_ref().filter(|member| member.owns(cursor));
@@ -114,7 +110,7 @@ impl Timeline {
     pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
         let from = match (self, from) {
             (Self::Member(member) | Self::Resident(_, Some(member)), Some(Token::Kept(name))) => {
-                Some(Token::Below(Self::links_of(member, Token::Kept(name)).await?))
+                Some(Token::Below(Self::frontier_of(member, Token::Kept(name)).await?))
             }
             (_, Some(Token::Member(_) | Token::After(..))) => return Err(wrong_direction()),
             (_, from) => from,
@@ -123,24 +119,25 @@ impl Timeline {
             (Self::Resident(room, _), from) => {
                 return read(room, move |room| scroll_back(room, from, limit)).await;
             }
-            (Self::Member(member), Some(Token::Below(links))) => (member, Some(links)),
+            (Self::Member(member), Some(Token::Below(frontier))) => (member, Some(frontier)),
             (Self::Member(member), None) => (member, None),
             (Self::Member(_), Some(_)) => return Err(expired()),
         };
-        let (mut events, below) = member.scroll_back(from, limit).await?;
-        let is_limited = member.hide_unapproved(events.iter_mut().collect()).await?;
-        let next = match below.len() {
+        let mut page = member.scroll_back(from, limit).await?;
+        let is_limited =
+            member.hide_unapproved(page.events.iter_mut().collect()).await? || page.is_limited;
+        let next = match page.next.size() {
             0 => None,
-            1..=MAX_LINKS => Some(Token::Below(below)),
-            _ => Some(Token::Kept(member.keep_scrollback(below).await?)),
+            1..=MAX_NAMED => Some(Token::Below(page.next)),
+            _ => Some(Token::Kept(member.keep_scrollback(&page.next).await?)),
         };
-        Ok(Batch { events, next, is_limited, has_gap: false })
+        Ok(Batch { events: page.events, next, is_limited, has_gap: false })
     }
 
     /// The events from which a member's token for scrolling back goes on.
-    pub async fn links_of(member: &Member, token: Token) -> Result<Vec<Link>, JobError> {
+    pub async fn frontier_of(member: &Member, token: Token) -> Result<Frontier, JobError> {
         match token {
-            Token::Below(links) => Ok(links),
+            Token::Below(frontier) => Ok(frontier),
             Token::Kept(name) => member.kept_scrollback(name).await?.ok_or_else(expired),
             _ => Err(expired()),
         }
@@ -253,7 +250,7 @@ fn after_event(
 #[derive(Default)]
 pub struct Judge {
     /// The recent events from a position on. All of them are judged for the sake of any.
-    recent: Option<(Position, Vec<SealedEvent>)>,
+    recent: Option<(Position, Vec<JudgedEvent>)>,
 }
 
 impl Judge {
@@ -264,7 +261,7 @@ impl Judge {
         room: &mut LiveRoom,
         start: Position,
         end: Position,
-    ) -> Result<(Vec<SealedEvent>, bool), JobError> {
+    ) -> Result<(Vec<JudgedEvent>, bool), JobError> {
         if room.end() - start > RECENT {
             return judge_old(room, start.until(end));
         }
@@ -290,14 +287,14 @@ impl Judge {
 pub fn judge_old(
     room: &mut LiveRoom,
     positions: impl IntoIterator<Item = Position>,
-) -> Result<(Vec<SealedEvent>, bool), JobError> {
+) -> Result<(Vec<JudgedEvent>, bool), JobError> {
     judge(room, positions, Age::Old).and_then(|events| with_policy(room, events))
 }
 
 fn with_policy(
     room: &mut LiveRoom,
-    mut events: Vec<SealedEvent>,
-) -> Result<(Vec<SealedEvent>, bool), JobError> {
+    mut events: Vec<JudgedEvent>,
+) -> Result<(Vec<JudgedEvent>, bool), JobError> {
     hide_unapproved(room, &mut events).map(|approvals| (events, lack_answers(&approvals)))
 }
 
@@ -309,7 +306,7 @@ fn judge_range(
     room: &mut LiveRoom,
     start: Position,
     end: Position,
-) -> Result<Vec<SealedEvent>, JobError> {
+) -> Result<Vec<JudgedEvent>, JobError> {
     // A user's last message is shown only because of the leave that follows it, so all events up to
     // the present are judged.
     let (age, judged_to) =
@@ -400,9 +397,8 @@ fn scroll_back(room: &mut LiveRoom, from: Option<Token>, limit: usize) -> Result
     let wanted = match from {
         None => Some(room.end()),
         Some(Token::UpTo(id, print)) => after(&id).filter(|end| fingerprint(room, *end) == print),
-        Some(Token::Below(links)) => {
-            let open = links.iter().filter(|it| !crate::member::is_given(it));
-            let ids = Vec::from_iter(open.map(|it| it.id));
+        Some(Token::Below(frontier)) => {
+            let ids = frontier.tips();
             let end = ids.iter().filter_map(after).max();
             may_repeat = end.is_some_and(|end| has_other_branch(room, &ids, end));
             end
@@ -440,7 +436,7 @@ fn judge(
     room: &mut LiveRoom,
     positions: impl IntoIterator<Item = Position>,
     age: Age,
-) -> Result<Vec<SealedEvent>, JobError> {
+) -> Result<Vec<JudgedEvent>, JobError> {
     let positions = Vec::from_iter(positions.into_iter().filter(|&it| !room.is_outlier_at(it)));
     let events: Result<Vec<_>, _> = positions.iter().map(|&it| room.event_at(it)).collect();
     let (events, mut unmerged) = (events?, HashSet::new());
@@ -448,17 +444,19 @@ fn judge(
         unmerged.extend((!room.present().has_merged(&message.id())?).then(|| message.id()));
     }
     let parents = room.present().parents()?;
-    let mut events = room.judge_frame(&parents, &events, age)?;
+    let mut events = Vec::from_iter(
+        room.judge_frame(&parents, &events, age)?.into_iter().map(JudgedEvent::from),
+    );
     // The state of the parents may lack the sender's join, and it may lack a ban. The present has both.
     for event in events.iter_mut().filter(|it| unmerged.contains(&it.pdu.id())) {
-        event.is_shown = event.record.accepted
+        event.is_shown = event.is_accepted
             && match room.present().check(&event.pdu) {
                 Err(JobError::Forbidden(_)) => room.present().precedes_closing(&event.pdu)?,
                 outcome => outcome.map(|()| true)?,
             };
     }
     // A frame knows neither the restrictions nor the ancestors of what is not in it.
-    let accepted = events.iter().filter(|it| it.record.accepted).map(|it| &it.pdu);
+    let accepted = events.iter().filter(|it| it.is_accepted).map(|it| &it.pdu);
     let forbidden = room.present().forbidden(accepted)?;
     for event in &mut events {
         event.is_shown = forbidden.get(&event.pdu.id()).copied().unwrap_or(event.is_shown);
@@ -473,10 +471,10 @@ fn judge(
 /// A timeline passes each event once, so it cannot wait until an unban is merged.
 fn show_ahead_of_the_merge(
     room: &mut LiveRoom,
-    events: &mut [SealedEvent],
+    events: &mut [JudgedEvent],
 ) -> Result<(), JobError> {
     let mut refused = Vec::new();
-    for SealedEvent { pdu, .. } in events.iter().filter(|it| it.record.accepted && !it.is_shown) {
+    for JudgedEvent { pdu, .. } in events.iter().filter(|it| it.is_accepted && !it.is_shown) {
         // A homeserver obeys each redaction that it is shown.
         let redaction = pdu.redacts().and(room.position(&pdu.id()));
         let is_ignored = redaction
@@ -510,9 +508,8 @@ impl fmt::Display for Token {
             }
             Self::UpTo(id, print) => write!(f, "u{}.{print:x}", &id.to_string()[1..]),
             Self::Kept(name) => write!(f, "k{name}"),
-            Self::Below(links) => {
-                let bytes = links.iter().flat_map(|link| [*link.id.as_bytes(), link.seal.0]);
-                let text = base64::encode(Vec::from_iter(bytes.flatten()));
+            Self::Below(frontier) => {
+                let text = base64::encode(frontier.to_bytes());
                 write!(f, "b{}", text.replace('+', "-").replace('/', "_"))
             }
         }
@@ -552,13 +549,7 @@ impl FromStr for Token {
             ("k", name) => name.parse().ok().map(Self::Kept),
             ("b", rest) => {
                 let bytes = base64::decode(&rest.replace('-', "+").replace('_', "/"))?;
-                let (hashes, []) = bytes.as_chunks::<32>() else { return None };
-                let (pairs, []) = hashes.as_chunks::<2>() else { return None };
-                let link = |[id, seal]: &[[u8; 32]; 2]| Link {
-                    id: EventId::from_bytes(*id),
-                    seal: Hash(*seal),
-                };
-                Some(Self::Below(pairs.iter().map(link).collect()))
+                Frontier::from_bytes(&bytes).map(Self::Below)
             }
             _ => None,
         };

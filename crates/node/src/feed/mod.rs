@@ -1,12 +1,14 @@
 //! What a resident does for members: it feeds them, proves what they ask for, and takes their
 //! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
+mod events;
 mod judgements;
 mod marks;
 mod packing;
 mod policy;
 mod publishing;
 mod quiet;
+mod records;
 mod redactions;
 mod requests;
 mod shown;
@@ -95,6 +97,8 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
             .route("/_roomstate/v1/rooms/{room_id}/marks", post(marks::marks))
             .route("/_roomstate/v1/rooms/{room_id}/kicks", post(requests::kicks))
+            .route("/_roomstate/v1/rooms/{room_id}/events", post(events::events))
+            .route("/_roomstate/v1/rooms/{room_id}/records", post(records::records))
             .route("/_roomstate/v1/rooms/{room_id}/redaction", post(redactions::redaction))
             .route("/_roomstate/v1/rooms/{room_id}/redacted", post(redactions::redacted))
             .route("/_roomstate/v1/rooms/{room_id}/joined", post(requests::joined))

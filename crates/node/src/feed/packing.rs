@@ -203,7 +203,7 @@ pub(super) fn page(
 }
 
 /// Some events and all their ancestors by `prev_events`. Unknown IDs are passed over.
-fn ancestors(room: &mut LiveRoom, of: &[EventId]) -> Ancestors {
+pub(super) fn ancestors(room: &mut LiveRoom, of: &[EventId]) -> Ancestors {
     let (cache, room) = room.slot::<AncestorCache>();
     let tips = Vec::from_iter(of.iter().filter_map(|id| room.position(id)));
     cache.ancestors(&tips, |event| room.prev_events_at(event))

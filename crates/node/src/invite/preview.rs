@@ -1,7 +1,6 @@
 //! What somebody who is invited, or knocks, is shown of a room.
 
-use roomstate_certificate::At;
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::{At, JudgedEvent};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_room::StateId;
@@ -75,10 +74,10 @@ pub async fn preview_on_member(
     member: &Member,
     invite: EventId,
 ) -> Result<Vec<Stripped>, JobError> {
-    let SealedEvent { pdu, record, .. } = member.event(invite).await?;
+    let JudgedEvent { pdu, state_hash, .. } = member.event(invite).await?;
     let keys = PREVIEW.map(|it| (it, "")).into_iter().chain([(MEMBER, pdu.sender())]);
     let keys = Vec::from_iter(keys.map(|(kind, key)| (kind.into(), key.into())));
-    let mut preview = member.proven_entries(&At::Event(invite), record.before.state, &keys).await?;
+    let mut preview = member.proven_entries(&At::Event(invite), state_hash, &keys).await?;
     let erased =
         member.redactions_for_users([&preview[..], std::slice::from_ref(&pdu)].concat()).await?;
     preview.retain(|it| !erased.contains_key(&it.id()));

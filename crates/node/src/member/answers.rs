@@ -3,28 +3,31 @@
 //! A member signs these certificates as their sender, which vouches for nothing. What stands behind
 //! them is its witnesses' signatures.
 
-use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
 use futures::StreamExt;
-use roomstate_certificate::frame::SealedEvent;
 use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
-use roomstate_certificate::{At, Checkpoint, Claim, Finding, Hash, Kind, Record, Statement};
+use roomstate_certificate::{
+    At, Finding, Hash, JudgedEvent, Kind, MAX_WAY, Record, Statement, check_way,
+};
 use roomstate_event::{EventId, Pdu, ServerName, base64};
 use roomstate_federation::{ClientError, now};
 use roomstate_protocol::feed::Hold;
-use roomstate_protocol::feed::wire::MAX_CHUNKS;
+use roomstate_protocol::feed::updates::EventsRequest;
+use roomstate_protocol::feed::wire::{MAX_CHUNKS, RecordsRequest};
 use roomstate_protocol::join::ChosenBy;
-use roomstate_protocol::witness::{MAX_REPLY_BYTES, read_testimonies};
 use roomstate_store::Database;
 use tokio::time::timeout;
 
-use super::paging::Wanted;
+use super::marks::not_alike;
 use super::progress::{ANCHORS, ids_of};
 use super::residents::Miss;
 use super::{Ending, Inner, Member, MemberError, TIMERS, View, entries};
 use crate::witness::Inquiry;
+
+/// A record with the most links and the longest key takes 3 KiB.
+const MAX_WAY_BYTES: usize = MAX_WAY * (3 << 10);
 
 /// A state with its certificate.
 pub struct Proven {
@@ -34,8 +37,6 @@ pub struct Proven {
     pub seal: Option<Hash>,
     /// The certificate, encoded.
     pub certificate: Vec<u8>,
-    /// The seals that the certificate starts from, if no witness has signed any.
-    pub checkpoint: Option<Checkpoint>,
     /// How long ago the witnesses last found that the anchor lacked nothing, if that is known.
     pub age: Option<Duration>,
     /// Who has chosen those witnesses.
@@ -67,42 +68,20 @@ impl Member {
             {
                 return Ok(current);
             }
-            return self.certify(Kind::Witnesses, at, (self.ask_witnesses(at).await?, Vec::new()));
+            return self.certify(at, (self.ask_witnesses(at).await?, Vec::new()));
         };
-        let (id, is_outgoing) = (*id, self.view.borrow().outgoing(id).is_some());
-        let (record, way) =
-            self.read(move |member, database, _| way_to(member, database, &id)).await?;
-        if let Some(way) = way {
-            return self.certify(Kind::Witnesses, at, way);
-        }
-        match (self.ask_witnesses(at).await, record) {
-            (Ok(anchor), Some(record)) => self.certify(Kind::Witnesses, at, (anchor, vec![record])),
-            (Ok(anchor), None) => {
-                let record = match id == self.join() {
-                    true => self.record_of_own(&anchor, id).await?,
-                    false => self.fetch_event(&anchor).await?.record,
-                };
-                self.certify(Kind::Witnesses, at, (anchor, vec![record]))
-            }
-            // It came in a page, so its seal is proven, but only to this server.
-            (Err(_), Some(record)) => {
-                let anchor = Anchor { claim: Claim::Seal(record.link()), signatures: Vec::new() };
-                self.certify(Kind::Checkpoint, at, (anchor, vec![record]))
-            }
-            (Err(_), None) if is_outgoing => {
-                Err(MemberError::unanswered("that event has not reached the witnesses yet"))
-            }
-            (Err(error), None) => Err(error),
-        }
+        self.certify(at, Box::pin(self.way_to(*id)).await?)
     }
 
     /// An event of the room, from the timeline or else from a resident.
-    pub async fn event(&self, id: EventId) -> Result<SealedEvent, MemberError> {
-        match self.read(move |member, database, _| entries::entry_of(member, database, &id)).await?
-        {
-            Some((_, entry)) => Ok(entry.event),
-            None => self.fetch_event(&self.ask_witnesses(&At::Event(id)).await?).await,
+    pub async fn event(&self, id: EventId) -> Result<JudgedEvent, MemberError> {
+        let stored = self.read(move |member, database, _| entries::entry_of(member, database, &id));
+        if let Some((_, entry)) = stored.await? {
+            return Ok(entry.event.into());
         }
+        self.require_readable(id).await?;
+        let fetched = self.fetch_judged(&EventsRequest::Ids(vec![id])).await?.pop();
+        fetched.filter(|it| !it.is_undecided).map(|it| it.event).ok_or_else(not_alike)
     }
 
     /// The events of some entries of the current state, as far as it has them.
@@ -204,33 +183,67 @@ impl Member {
         })
     }
 
-    /// The record of one of our events, whose seal the witnesses have signed. Residents give that even if the
-    /// event has lost to our removal, and so is not among those that we may read.
-    async fn record_of_own(&self, anchor: &Anchor, id: EventId) -> Result<Record, MemberError> {
-        let ask = async |resident: ServerName| {
-            let request = self.post(&resident, "testimony", &[id]);
-            let bytes = request.max_response_bytes(MAX_REPLY_BYTES).send().await?.bytes().await?;
-            let record = read_testimonies(&bytes).pop().map(|it| it.record);
-            let record = record.filter(|it| anchor.claim == Claim::Seal(it.link()));
-            record.ok_or_else(|| Miss::from("it has not given that record"))
-        };
-        Ok(self.ask_residents(&[], ask).await?.1)
-    }
-
-    async fn fetch_event(&self, anchor: &Anchor) -> Result<SealedEvent, MemberError> {
-        let progress = self.view.borrow().progress.clone();
-        // Residents give a removed server only the ancestors of its removal.
-        if let Some((last, _)) = &progress.last_readable
-            && self.ancestors_among(&ids_of(anchor.claim.links()), last).await?.is_empty()
+    /// A way to an event from the heads that brought it, or else from the witnesses' statement on the event itself.
+    /// While those are out of reach, the present heads may be near enough.
+    async fn way_to(&self, id: EventId) -> Result<Way, MemberError> {
+        let stored = self.read(move |member, database, _| stored_anchor(member, database, &id));
+        if let Some(anchor) = stored.await?
+            && let Ok(Some(way)) = self.way_from(anchor, id).await
         {
-            return Err(MemberError::Removed);
+            return Ok(way);
         }
-        let (ref at, state_hash) = progress.last_state().ok_or(MemberError::Stopping)?;
-        let wanted = Wanted { from: anchor.claim.links(), held: &[], limit: 1, at, state_hash };
-        self.page(wanted).await?.events.pop().ok_or(MemberError::UnknownEvent)
+        let failure = match self.ask_witnesses(&At::Event(id)).await {
+            Ok(anchor) => {
+                // Residents give the record of our join even if that has lost to our removal.
+                if id != self.join() {
+                    self.require_readable(id).await?;
+                }
+                return self.way_from(anchor, id).await?.ok_or(MemberError::UnknownEvent);
+            }
+            Err(_) if self.unconfirmed_event(&id).is_some() => {
+                return Err(MemberError::unanswered(
+                    "that event has not reached the witnesses yet",
+                ));
+            }
+            Err(failure) => failure,
+        };
+        let certificate =
+            self.view.borrow().progress.certificate.as_deref().and_then(base64::decode);
+        match certificate.and_then(|it| anchor_of(&it)) {
+            Some(anchor) => self.way_from(anchor, id).await.ok().flatten().ok_or(failure),
+            None => Err(failure),
+        }
     }
 
-    fn certify(&self, kind: Kind, at: &At, (anchor, records): Way) -> Result<Proven, MemberError> {
+    /// The way from an anchor, unless a resident says that there is no short one.
+    async fn way_from(&self, anchor: Anchor, to: EventId) -> Result<Option<Way>, MemberError> {
+        let request = &RecordsRequest { from: ids_of(anchor.claim.links()), to };
+        let ask = async |resident: ServerName| {
+            let sending =
+                self.post(&resident, "records", request).max_response_bytes(MAX_WAY_BYTES);
+            let records =
+                check_way(&sending.send().await?.bytes().await?, anchor.claim.links(), to)?;
+            match records.is_empty() && request.from.contains(&to) {
+                true => Err(Miss::from("it has not given that record")),
+                false => Ok(records),
+            }
+        };
+        let records = self.ask_residents(&[], ask).await?.1;
+        Ok((!records.is_empty()).then_some((anchor, records)))
+    }
+
+    /// Residents give a removed server only the ancestors of its removal.
+    async fn require_readable(&self, id: EventId) -> Result<(), MemberError> {
+        let last_readable = self.view.borrow().progress.last_readable.clone();
+        match last_readable {
+            Some((last, _)) if self.ancestors_among(&[id], &last).await?.is_empty() => {
+                Err(MemberError::Removed)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn certify(&self, at: &At, (anchor, records): Way) -> Result<Proven, MemberError> {
         let seal = records.last().map(Record::seal);
         let ancestor_path = records.iter().rev().skip(1).rev().map(|record| record.id).collect();
         let mut source = Transcript::default();
@@ -238,21 +251,19 @@ impl Member {
         source.records.extend(records.into_iter().map(|record| (record.id, record)));
         let plan = Plan { anchors: vec![anchor], ancestor_path, steps: Vec::new() };
         let (keys, key) = (Default::default(), self.services.client.signing_key());
-        let certificate = steps::prove(kind, &self.room, at, plan, &mut source, &keys, key);
+        let certificate =
+            steps::prove(Kind::Witnesses, &self.room, at, plan, &mut source, &keys, key);
         Ok(Proven { seal, ..self.read_certificate(certificate.map_err(MemberError::unanswered)?)? })
     }
 
     /// What a certificate says that this member has checked or made.
     fn read_certificate(&self, certificate: Vec<u8>) -> Result<Proven, MemberError> {
-        let (Draft { kind, finding, plan, .. }, _) =
+        let (Draft { finding, plan, .. }, _) =
             Draft::from_bytes(&certificate).map_err(MemberError::unanswered)?;
-        let seals = plan.anchors.iter().flat_map(|anchor| anchor.claim.links()).copied().collect();
-        let checkpoint =
-            (kind == Kind::Checkpoint).then_some(Checkpoint { create: self.create.id(), seals });
         let signatures = plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
         let age = self.services.witnesses.clocks().age(signatures, self.policy.threshold(), now());
         let (age, chosen_by) = (known(age.longest()), self.chosen_by());
-        Ok(Proven { finding, seal: None, certificate, checkpoint, age, chosen_by })
+        Ok(Proven { finding, seal: None, certificate, age, chosen_by })
     }
 }
 
@@ -307,39 +318,17 @@ fn known(age: Duration) -> Option<Duration> {
     (age < Duration::MAX).then_some(age)
 }
 
-/// An event's record, and the way to it from the heads that its witnesses signed when it came.
-fn way_to(
+/// What the witnesses have signed about the heads that brought an event.
+fn stored_anchor(
     member: &Inner,
     database: &mut Database,
     id: &EventId,
-) -> io::Result<(Option<Record>, Option<Way>)> {
-    let Some((position, entry)) = entries::entry_of(member, database, id)? else {
-        return Ok((None, None));
-    };
+) -> io::Result<Option<Anchor>> {
+    let Some((_, entry)) = entries::entry_of(member, database, id)? else { return Ok(None) };
     let stored = database.get(ANCHORS, &member.tables.key(entry.anchor.to_be_bytes()))?;
-    let draft = stored.and_then(|certificate| Some(Draft::from_bytes(&certificate).ok()?.0));
-    let Some(anchor) = draft.and_then(|mut draft| draft.plan.anchors.pop()) else {
-        return Ok((Some(entry.event.record), None));
-    };
-    // Its descendants in that frame came after it, so the search stays within the frame.
-    let mut unvisited =
-        VecDeque::from_iter(anchor.claim.links().iter().map(|link| (link.id, None)));
-    let mut visited = HashMap::<EventId, (Record, Option<EventId>)>::new();
-    while !visited.contains_key(id)
-        && let Some((next, child)) = unvisited.pop_front()
-    {
-        if !visited.contains_key(&next)
-            && let Some((at, found)) = entries::entry_of(member, database, &next)?
-            && at >= position
-        {
-            unvisited.extend(found.event.record.prev.iter().map(|link| (link.id, Some(next))));
-            visited.insert(next, (found.event.record, child));
-        }
-    }
-    let (mut records, mut next) = (Vec::new(), Some(*id));
-    while let Some((record, child)) = next.and_then(|id| visited.remove(&id)) {
-        records.insert(0, record);
-        next = child;
-    }
-    Ok((Some(entry.event.record), (!records.is_empty()).then_some((anchor, records))))
+    Ok(stored.and_then(|certificate| anchor_of(&certificate)))
+}
+
+fn anchor_of(certificate: &[u8]) -> Option<Anchor> {
+    Draft::from_bytes(certificate).ok()?.0.plan.anchors.pop()
 }

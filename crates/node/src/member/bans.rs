@@ -12,7 +12,7 @@ use roomstate_event::{EventId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::feed::BanHolders;
-use roomstate_protocol::feed::wire::{AncestryRequest, MAX_HEADS};
+use roomstate_protocol::feed::wire::MAX_HEADS;
 use roomstate_protocol::witness::Age;
 use roomstate_store::Database;
 
@@ -87,15 +87,6 @@ impl Member {
             let heads = progress.ban_heads.clone();
             self.spawn(self.clone().ask_whether_it_holds(witness, heads, update.clone()));
         }
-    }
-
-    /// A witness answers about the ancestry of events once it has resolved them. Unlike a statement,
-    /// that costs it no merge.
-    pub(super) async fn is_held_by(&self, witness: &ServerName, events: &[EventId]) -> bool {
-        let question =
-            AncestryRequest { events: Vec::new(), of: events.into(), of_first_loss: false };
-        let request = self.post(witness, "ancestry", &question).timeout(TIMERS.feed.feed_trial);
-        request.send().await.is_ok()
     }
 
     async fn ask_whether_it_holds(self, witness: ServerName, heads: Vec<EventId>, update: Finding) {

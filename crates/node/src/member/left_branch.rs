@@ -86,6 +86,12 @@ impl Member {
         Ok(())
     }
 
+    /// A witness answers about the descent from some events once it has resolved them. That costs it no merge.
+    pub(super) async fn is_held_by(&self, witness: &ServerName, events: &[EventId]) -> bool {
+        let request = self.marks_request(witness, &self.descent_question(events, &[events]));
+        request.timeout(TIMERS.feed.feed_trial).send().await.is_ok()
+    }
+
     /// Sends a witness the bans that an `update` with its signature lacks, and their ancestors, unless that was tried lately.
     pub(super) async fn offer_bans(&self, witness: &ServerName, update: &Finding) {
         let put_off = |pause| {

@@ -20,9 +20,11 @@ mod entries;
 mod error;
 mod evasions;
 mod extent;
+mod fetching;
 mod first_look;
 mod following;
 mod forgotten;
+mod frontier;
 mod gaps;
 mod handover;
 mod invites;
@@ -54,6 +56,7 @@ mod removal;
 mod residents;
 mod resting;
 mod restored;
+mod scrolling;
 mod second_look;
 mod second_opinion;
 mod sending;
@@ -90,8 +93,8 @@ pub use self::ending::Ending;
 pub(crate) use self::ending::Successor;
 pub use self::error::MemberError;
 pub(crate) use self::extent::Cursor;
+pub use self::frontier::Frontier;
 use self::outgoing::Outgoing;
-pub(crate) use self::paging::is_given;
 use self::progress::{OUTBOX, OWED, Part, Progress, Tables};
 pub use self::reading::{Snapshot, StoredEvent};
 pub use self::residents::Chunk;
@@ -198,6 +201,7 @@ pub struct Inner {
     /// Held while those are asked for.
     listing_redactions: tokio::sync::Mutex<()>,
     cited: Mutex<reach::Cited>,
+    cited_levels: Mutex<fetching::CitedLevels>,
     failed_proofs: Mutex<undone_kicks::FailedProofs>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
@@ -584,6 +588,7 @@ impl Member {
             old_redactions: Mutex::default(),
             listing_redactions: tokio::sync::Mutex::default(),
             cited: Mutex::default(),
+            cited_levels: Mutex::default(),
             failed_proofs: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),

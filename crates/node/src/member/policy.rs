@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use futures::TryFutureExt;
 use futures::future::join_all;
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::JudgedEvent;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, ServerName, is_user_of};
@@ -64,7 +64,7 @@ impl Member {
     /// left any unanswered, which may be shown another time.
     pub async fn hide_unapproved(
         &self,
-        mut events: Vec<&mut SealedEvent>,
+        mut events: Vec<&mut JudgedEvent>,
     ) -> Result<bool, MemberError> {
         events.retain(|it| it.is_shown);
         if events.is_empty() || !Box::pin(self.has_policy_entry()).await? {

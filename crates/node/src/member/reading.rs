@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::JudgedEvent;
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::is_kept_whole;
 use tokio::time::timeout;
@@ -38,7 +38,7 @@ pub struct StoredEvent {
     /// Its position there.
     pub position: u64,
     /// The event.
-    pub event: SealedEvent,
+    pub event: JudgedEvent,
     /// Whether it has filled a gap, so that newer events lie before it.
     pub is_backfilled: bool,
     /// Whether it comes a second time, since it could not be shown at first.
@@ -184,6 +184,6 @@ fn stored(position: u64, entry: Entry) -> StoredEvent {
         position,
         is_backfilled: entry.is_backfilled,
         is_repeat: entry.is_repeat,
-        event: as_clients_see_it(entry),
+        event: as_clients_see_it(entry).into(),
     }
 }

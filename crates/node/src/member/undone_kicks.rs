@@ -124,7 +124,7 @@ impl Member {
             let Some(id) = redaction.pdu.redacts() else { continue };
             let target = match frame.events.iter().find(|it| it.pdu.id() == id) {
                 None => self.stored_event(id).await?.map(|it| it.event),
-                target => target.cloned(),
+                target => target.cloned().map(Into::into),
             };
             others.extend(
                 target
@@ -178,10 +178,10 @@ impl Member {
         let mut kicks = Vec::new();
         for id in named {
             let kick = match frame.events.iter().find(|it| it.pdu.id() == id) {
-                Some(kick) => kick.clone(),
+                Some(kick) => kick.clone().into(),
                 None => self.event(id).await?,
             };
-            let user = kicked_user(&kick.pdu).filter(|_| kick.record.accepted);
+            let user = kicked_user(&kick.pdu).filter(|_| kick.is_accepted);
             if !redactions.iter().any(|it| Some(it.pdu.sender()) == user) {
                 return Err("it has named an event that removes none of these senders".into());
             }

@@ -221,6 +221,15 @@ pub struct Sent {
     pub has_more: bool,
 }
 
+/// The body of `POST …/records`. The response is a [way](roomstate_certificate::check_way).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordsRequest {
+    /// The events whose seals the member trusts.
+    pub from: Vec<EventId>,
+    /// One of them, or an ancestor.
+    pub to: EventId,
+}
+
 /// The body of `POST …/chunks`. The response is a list of chunks, each with its length before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChunksRequest {

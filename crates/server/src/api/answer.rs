@@ -148,7 +148,7 @@ impl Resolved {
                 "a member holds no history to prove steps `since`",
             ));
         }
-        let Proven { finding, seal, certificate, checkpoint, age, chosen_by } = proven;
+        let Proven { finding, seal, certificate, age, chosen_by } = proven;
         let member = member.map(|status| status.beside(age));
         let (event_id, heads) = match &finding.at {
             At::Event(id) => (Some(*id), None),
@@ -164,9 +164,9 @@ impl Resolved {
             entries: finding.entries,
             seal: seal.map(|seal| seal.to_string()),
             certificate: Some(padded_base64(&certificate)),
-            basis: Some(if checkpoint.is_some() { "checkpoint" } else { "witnesses" }),
+            basis: Some("witnesses"),
             chosen_by: Some(chosen_by),
-            checkpoint,
+            checkpoint: None,
             history: Some(link(&finding.room.room_id, "history", &finding.at)),
             verdict: None,
             sources: Vec::new(),

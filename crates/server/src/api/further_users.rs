@@ -56,7 +56,7 @@ pub(super) async fn join(
         Certificate::from_bytes(&proven.certificate).map_err(MatrixError::internal)?;
     let signatures = certificate.plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
     Ok(JoinStatus {
-        basis: if proven.checkpoint.is_some() { "checkpoint" } else { "witnesses" }.into(),
+        basis: "witnesses".into(),
         assumes: match proven.chosen_by {
             ChosenBy::Operator => "fewer than the threshold of this server's witnesses lie".into(),
             ChosenBy::Room => RoomWitnesses::NOTARIES_ASSUME.into(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::JudgedEvent;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
@@ -186,19 +186,21 @@ impl Wanted {
     ) -> Result<Events, MatrixError> {
         let lacking = timeline.lacking_content(&batch).await?;
         let sources = timeline.sources(batch.events.iter().map(|it| it.pdu.id()).collect()).await?;
-        let describe =
-            |(SealedEvent { pdu, record, is_shown, .. }, sources): (&SealedEvent, Vec<_>)| {
-                Ok(TimelineEvent {
-                    event_id: pdu.id(),
-                    status: if record.accepted { "accepted" } else { "rejected" },
-                    state_hash: record.before.state.to_string(),
-                    hidden: !is_shown,
-                    redacted: !pdu.is_whole(),
-                    lacks_content: lacking.contains(&pdu.id()),
-                    label: AssumedLabel::of(&sources),
-                    event: Raw::from(pdu),
-                })
-            };
+        let describe = |(JudgedEvent { pdu, is_accepted, state_hash, is_shown, .. }, sources): (
+            &JudgedEvent,
+            Vec<_>,
+        )| {
+            Ok(TimelineEvent {
+                event_id: pdu.id(),
+                status: if *is_accepted { "accepted" } else { "rejected" },
+                state_hash: state_hash.to_string(),
+                hidden: !is_shown,
+                redacted: !pdu.is_whole(),
+                lacks_content: lacking.contains(&pdu.id()),
+                label: AssumedLabel::of(&sources),
+                event: Raw::from(pdu),
+            })
+        };
         let events =
             batch.events.iter().zip(sources).filter(|(event, _)| event.is_shown || self.all);
         let (waiting, member) = match timeline {

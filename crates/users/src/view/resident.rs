@@ -412,8 +412,8 @@ impl View for ResidentView<'_> {
                 let (end, later) = self.handed_over(former, epoch, position)?;
                 later.first().copied().unwrap_or(end)
             }
-            Place::Old(Token::Below(ref links)) => {
-                links.iter().filter_map(|it| self.room.position(&it.id)).max()?.index() + 1
+            Place::Old(Token::Below(ref frontier)) => {
+                frontier.tips().iter().filter_map(|id| self.room.position(id)).max()?.index() + 1
             }
             _ => return None,
         };

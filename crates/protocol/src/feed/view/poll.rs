@@ -24,6 +24,10 @@ pub struct Facts {
     pub listed: Listed,
     /// What a timeline does with it at the heads.
     pub judgement: Option<Judgement>,
+    /// Whether the rules have accepted it. Witnesses that differ on the judgement may agree on this.
+    pub is_accepted: Option<bool>,
+    /// Whether users get it. The same holds.
+    pub is_shown: Option<bool>,
     /// Whether the heads lead to it.
     pub is_in: Option<bool>,
 }
@@ -58,7 +62,10 @@ impl Count<'_> {
     pub fn facts(&self) -> impl Iterator<Item = Facts> {
         self.question.events.iter().enumerate().map(|(index, &listed)| {
             let marks = || self.answers.iter().filter_map(|it| it.marks[index]);
+            let reaches = |least| agreed(marks().map(|it| it.judgement >= least), self.threshold);
             Facts {
+                is_accepted: reaches(Judgement::Hidden),
+                is_shown: reaches(Judgement::Shown),
                 listed,
                 judgement: agreed(marks().map(|it| it.judgement), self.threshold),
                 is_in: agreed(marks().map(|it| it.is_in), self.threshold),

@@ -8,8 +8,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use roomstate_certificate::frame::SealedEvent;
-use roomstate_certificate::{At, Hash, chunk};
+use roomstate_certificate::{At, Hash, JudgedEvent, chunk};
 use roomstate_event::{EventId, Pdu, is_user_of};
 use roomstate_node::invite::{Stripped, preview_on_member};
 use roomstate_node::member::{Member, MemberError, Snapshot, StoredEvent};
@@ -163,13 +162,12 @@ impl<'a> MemberView<'a> {
     async fn shown(
         &mut self,
         extent: &Extent,
-        mut events: Vec<(SealedEvent, usize)>,
+        mut events: Vec<(JudgedEvent, usize)>,
     ) -> Result<Vec<Found>> {
         events.retain(|it| it.0.is_shown);
-        let within = self.within(extent, events.iter().map(|it| it.0.record.id).collect()).await?;
-        events.retain(|it| within.contains(&it.0.record.id));
-        self.states_before
-            .extend(events.iter().map(|it| (it.0.record.id, it.0.record.before.state)));
+        let within = self.within(extent, events.iter().map(|it| it.0.pdu.id()).collect()).await?;
+        events.retain(|it| within.contains(&it.0.pdu.id()));
+        self.states_before.extend(events.iter().map(|it| (it.0.pdu.id(), it.0.state_hash)));
         self.found(events.into_iter().map(|(event, at)| (event.pdu, at)).collect()).await
     }
 
@@ -226,7 +224,7 @@ impl<'a> MemberView<'a> {
     }
 
     /// An event of an extent, with its position.
-    async fn sealed(&self, extent: &Extent, id: EventId) -> Result<Option<(SealedEvent, usize)>> {
+    async fn judged(&self, extent: &Extent, id: EventId) -> Result<Option<(JudgedEvent, usize)>> {
         let heads = &state_of(extent)?.0.heads;
         Ok(match self.member.stored_event(id).await? {
             Some(it) if (it.position as usize) < extent.end => {
@@ -241,7 +239,7 @@ impl<'a> MemberView<'a> {
     async fn state_before(&self, id: EventId) -> Result<Hash> {
         match self.states_before.get(&id) {
             Some(hash) => Ok(*hash),
-            None => Ok(self.member.event(id).await?.record.before.state),
+            None => Ok(self.member.event(id).await?.state_hash),
         }
     }
 }
@@ -374,7 +372,7 @@ impl View for MemberView<'_> {
     }
 
     async fn event(&mut self, extent: &Extent, id: EventId) -> Result<Option<Found>> {
-        let mut event = self.sealed(extent, id).await?;
+        let mut event = self.judged(extent, id).await?;
         if let Some((event, _)) = &event {
             self.member.seek_redaction_of(&event.pdu).await?;
         }
@@ -385,7 +383,7 @@ impl View for MemberView<'_> {
     }
 
     async fn sender_of(&mut self, extent: &Extent, id: EventId) -> Result<Option<String>> {
-        Ok(self.sealed(extent, id).await?.map(|it| it.0.pdu.sender().into()))
+        Ok(self.judged(extent, id).await?.map(|it| it.0.pdu.sender().into()))
     }
 
     fn adopt(&self, extent: &Extent, place: &Place, _: Option<&Member>) -> Option<Place> {
@@ -472,7 +470,7 @@ impl View for MemberView<'_> {
         let mut events = Vec::new();
         for id in newest.into_values() {
             let stored = self.member.stored_event(id).await?.map(|it| it.event);
-            events.extend(stored.filter(|it| it.record.accepted).map(|it| it.pdu.redacted()));
+            events.extend(stored.filter(|it| it.is_accepted).map(|it| it.pdu.redacted()));
         }
         Ok(Some(events))
     }

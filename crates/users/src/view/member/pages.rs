@@ -3,9 +3,8 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
-use roomstate_certificate::Link;
 use roomstate_event::EventId;
-use roomstate_node::member::StoredEvent;
+use roomstate_node::member::{Frontier, StoredEvent};
 use roomstate_node::timeline::{Timeline, Token};
 
 use super::{MemberView, STORED_AT_ONCE, state_of};
@@ -24,42 +23,44 @@ impl MemberView<'_> {
         (from, to): (&Place, Option<&Goal>),
         count: usize,
     ) -> Result<(Vec<Found>, Option<Place>)> {
-        let links = match from {
-            Place::Old(token) => self.links_of(token).await?,
+        let mut frontier = match from {
+            Place::Old(token) => self.frontier_of(token).await?,
             &Place::Fed { position, end, .. } if extent.ends_at_heads && end == extent.end => {
-                self.branches_before_removal(extent, position..end).await?
+                self.branches_before_removal(extent, position..end).await?.into_iter().collect()
             }
-            &Place::Fed { position, end, .. } => {
-                self.branches_before(extent, position..end, to.and_then(|it| it.place.position()))
-                    .await?
-            }
-            _ => Vec::new(),
+            &Place::Fed { position, end, .. } => self
+                .branches_before(extent, position..end, to.and_then(|it| it.place.position()))
+                .await?
+                .into_iter()
+                .collect(),
+            _ => Frontier::default(),
         };
-        let links = self.arrived_since(to, links, |it| it.id).await?;
-        if links.is_empty() {
+        let tips = self.arrived_since(to, frontier.tips(), |id| *id).await?;
+        if tips.is_empty() {
             return Ok((Vec::new(), None));
         }
+        frontier.narrow_to(tips);
         let page = Timeline::Member(self.member.clone())
-            .backward(Some(Token::Below(links)), count)
+            .backward(Some(Token::Below(frontier)), count)
             .await?;
         if page.is_limited {
             return Err(unanswered());
         }
         let (mut events, mut next) = (Vec::new(), page.next);
-        for event in self.arrived_since(to, page.events, |it| it.record.id).await? {
-            let stored = self.member.stored_event(event.record.id).await?;
+        for event in self.arrived_since(to, page.events, |it| it.pdu.id()).await? {
+            let stored = self.member.stored_event(event.pdu.id()).await?;
             events.push((event, stored.map_or(0, |it| it.position as usize)));
         }
-        if let Some(Token::Below(links)) = &next
-            && self.arrived_since(to, links.clone(), |it| it.id).await?.is_empty()
+        if let Some(Token::Below(frontier)) = &next
+            && self.arrived_since(to, frontier.tips(), |id| *id).await?.is_empty()
         {
             next = None;
         }
         Ok((self.shown(extent, events).await?, next.map(Place::Old)))
     }
 
-    async fn links_of(&self, token: &Token) -> Result<Vec<Link>> {
-        Timeline::links_of(self.member, token.clone()).await
+    async fn frontier_of(&self, token: &Token) -> Result<Frontier> {
+        Timeline::frontier_of(self.member, token.clone()).await
     }
 
     /// Those of some events that this server did not have at a goal. So each branch ends by itself.
@@ -81,7 +82,7 @@ impl MemberView<'_> {
             }
         }
         let heads = match place {
-            Place::Old(token) => Some(self.links_of(token).await?.iter().map(|it| it.id).collect()),
+            Place::Old(token) => Some(self.frontier_of(token).await?.tips()),
             _ => extent.as_ref().and_then(|it| Some(it.fed.as_ref()?.heads.clone())),
         };
         let has_all_since = floor >= Some(self.first_position()) && (!has_gap || heads.is_none());
@@ -102,9 +103,9 @@ impl MemberView<'_> {
         extent: &Extent,
         given: Range<usize>,
         floor: Option<usize>,
-    ) -> Result<Vec<Link>> {
+    ) -> Result<BTreeSet<EventId>> {
         let (fed, _, _) = state_of(extent)?;
-        let (mut links, mut passed) = (BTreeSet::new(), HashSet::new());
+        let (mut tips, mut passed) = (BTreeSet::new(), HashSet::new());
         let oldest = self.first_position().max(floor.unwrap_or_default().min(given.start));
         let (mut end, mut searched) = (given.end, 0);
         while end > oldest && (floor.is_some() || searched < SEARCHED_FOR_BRANCHES) {
@@ -112,26 +113,21 @@ impl MemberView<'_> {
             for StoredEvent { position, event, is_backfilled, .. } in
                 self.stored(start..end).await?
             {
-                let (own, parents) = ([event.record.link()], &event.record.prev[..]);
+                let (own, parents) = ([event.pdu.id()], event.pdu.prev_events());
                 // The stream has left out what filled a gap, and no later event need cite that.
                 let is_given = given.contains(&(position as usize)) && !is_backfilled;
                 let [wanted, unwanted] = if is_given { [parents, &own] } else { [&own, parents] };
-                links.extend(wanted.iter().copied());
-                passed.extend(unwanted.iter().map(|it| it.id));
+                tips.extend(wanted.iter().copied());
+                passed.extend(unwanted.iter().copied());
                 searched += usize::from(!is_given && !is_backfilled);
             }
             end = start;
         }
-        links.retain(|it: &Link| !passed.contains(&it.id));
-        if links.is_empty() && floor < Some(self.first_position()) || given.end == extent.end {
-            for &head in &fed.heads {
-                if !passed.contains(&head) {
-                    links.insert(self.member.event(head).await?.record.link());
-                }
-            }
+        tips.retain(|id| !passed.contains(id));
+        if tips.is_empty() && floor < Some(self.first_position()) || given.end == extent.end {
+            tips.extend(fed.heads.iter().filter(|id| !passed.contains(*id)));
         }
-        let within = self.within(extent, links.iter().map(|it| it.id).collect()).await?;
-        Ok(links.into_iter().filter(|it| within.contains(&it.id)).collect())
+        self.within(extent, tips.into_iter().collect()).await
     }
 
     /// The same for the end of a former member's extent. The timeline may have only later events there.
@@ -139,17 +135,15 @@ impl MemberView<'_> {
         &mut self,
         extent: &Extent,
         given: Range<usize>,
-    ) -> Result<Vec<Link>> {
+    ) -> Result<BTreeSet<EventId>> {
         let mut stored = self.stored(given).await?;
         stored.retain(|it| !it.is_backfilled);
         let given =
-            self.within(extent, stored.iter().map(|it| it.event.record.id).collect()).await?;
-        stored.retain(|it| given.contains(&it.event.record.id));
-        let mut links =
-            BTreeSet::from_iter(stored.iter().flat_map(|it| it.event.record.prev.iter().copied()));
-        for &removal in &state_of(extent)?.0.heads {
-            links.insert(self.member.event(removal).await?.record.link());
-        }
-        Ok(links.into_iter().filter(|it| !given.contains(&it.id)).collect())
+            self.within(extent, stored.iter().map(|it| it.event.pdu.id()).collect()).await?;
+        stored.retain(|it| given.contains(&it.event.pdu.id()));
+        let mut tips =
+            BTreeSet::from_iter(stored.iter().flat_map(|it| it.event.pdu.prev_events()).copied());
+        tips.extend(&state_of(extent)?.0.heads);
+        Ok(&tips - &given)
     }
 }
