@@ -1,37 +1,50 @@
 //! This server as the witness of a [checked move](roomstate_certificate::marks). It stores nothing for that.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
-use roomstate_certificate::marks::{Answer, BaseLevel, Judgement, Level, Mark, Question, Word};
-use roomstate_event::{EventId, RoomId};
-use roomstate_federation::{MatrixError, Signed};
+use axum::extract::{Path, RawQuery, State};
+use roomstate_certificate::Hash;
+use roomstate_certificate::marks::{
+    Answer, BaseLevel, Judgement, Level, Mark, Question, SignedAnswer, Word,
+};
+use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_federation::{ClientAddress, MatrixError, Signed};
+use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::feed::wire::MAX_JUDGED;
-use roomstate_protocol::witness::{self, COSTLY_FEED_MERGE, MAX_QUESTION_HEADS};
-use roomstate_room::moves::{Descent, Move, MoveLimits, Walk};
+use roomstate_protocol::witness::{self, MAX_QUESTION_HEADS};
+use roomstate_room::moves::{Descent, Walk};
 use roomstate_room::{Position, StateId};
+use tokio::time::timeout;
 
+use super::differences::{self, sealed_positions};
 use super::requests::{require_at_most, until_resolved};
 use super::{Feeds, judgements, packing};
-use crate::{JobError, LiveRoom, Priority};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
-/// How many costly merges one question gets for its bases. Any further such base is unknown.
-const MAX_COSTLY_BASES: usize = 4;
+/// The query by which a resident says that the heads can be pulled from it.
+pub(super) const HAS_HEADS: &str = "has_heads=true";
 
-/// All of an answer that the graph and the states give.
-struct Survey {
+/// All of an answer but its word. The first events are judged with the survey, and the others in jobs of their own,
+/// so that joins get their turn in between.
+pub(super) struct Survey {
+    question: Arc<Question>,
+    asker: Option<Sender>,
     levels: Vec<BaseLevel>,
     /// For each listed event, unless the room lacks it or has another state before it.
     descents: Vec<Option<Descent>>,
+    /// For the first so many of those that have one.
+    judgements: Vec<Judgement>,
     missing: Vec<EventId>,
+    /// Whether the room has another state before a listed event.
+    pub has_false_hash: bool,
 }
 
 /// Answers a question with signed marks and levels.
 pub(super) async fn marks(
     State(feeds): State<Feeds>,
     Path(room_id): Path<RoomId>,
+    RawQuery(query): RawQuery,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let question = Question::from_bytes(&request.body).map_err(MatrixError::invalid_param)?;
@@ -42,62 +55,142 @@ pub(super) async fn marks(
     if question.create != room.create().id() {
         return Err(MatrixError::invalid_param("the question is about another room"));
     }
-    // This waits for the heads and for their merge, and refuses heads that rest on an assumption.
-    let heads = witness::Question::Feed { heads: question.heads.clone(), unmerged: Vec::new() };
-    let word = Word::Statement(feeds.witness.answer(&room, heads, request.address).await?.signed);
+    let holder = Some(&asker.name).filter(|_| query.as_deref() == Some(HAS_HEADS));
+    let word = word(&feeds, &room, &question, request.address);
+    let word = pulling_if_slow(&feeds, &room, holder, word).await?;
+    let (asked, payer) = (question.clone(), asker.clone());
     if question.is_about_descent() {
         until_resolved(&room, question.bases.concat()).await?;
-        let (asked, payer) = (question.clone(), asker.clone());
         let job = move |room: &mut LiveRoom| descent_alone(room, &payer, &asked, word);
         let answer = room.run_as(asker, Priority::Feed, job).await?;
         return Ok(answer.sign(&question, Vec::new(), feeds.client.signing_key()).to_bytes());
     }
-
-    let (asked, payer) = (question.clone(), asker.clone());
-    let job = move |room: &mut LiveRoom| survey(room, &payer, &asked);
-    let Survey { levels, descents, missing } =
-        room.run_as(asker.clone(), Priority::Feed, job).await?;
-
-    // Each part is a job of its own, so that joins get their turn in between.
-    let held = question.events.iter().zip(&descents).filter(|it| it.1.is_some());
-    let mut judgements = Vec::new();
-    for ids in Vec::from_iter(held.map(|it| it.0.id)).chunks(MAX_JUDGED) {
-        let (asked, payer, ids) = (question.clone(), asker.clone(), ids.to_vec());
-        let job = move |room: &mut LiveRoom| judge(room, &payer, &asked.heads, &ids);
-        judgements.extend(room.run_as(asker.clone(), Priority::Feed, job).await?);
-    }
-    let mut judgements = judgements.into_iter();
-    let mark = |descent: Option<Descent>| {
-        let Descent { is_in, new_for } = descent?;
-        Some(Mark { judgement: judgements.next()?, is_in, new_for })
+    let job = move |room: &mut LiveRoom| {
+        require_access(room, &payer, &asked)?;
+        Survey::of(room, Some(payer), asked)
     };
-    let answer = Answer { word, levels, marks: descents.into_iter().map(mark).collect() };
-    Ok(answer.sign(&question, missing, feeds.client.signing_key()).to_bytes())
+    let survey = room.run_as(asker, Priority::Feed, job).await?;
+    Ok(survey.sign(&feeds, &room, word).await?.to_bytes())
 }
 
-fn survey(room: &mut LiveRoom, asker: &Sender, question: &Question) -> Result<Survey, JobError> {
-    require_access(room, asker, question)?;
-    let (heads, state) = resolve(room, asker, &question.heads)?;
-    let bases = question.bases.iter().map(|it| sealed_positions(room, it).unwrap_or_default());
-    let moved = room.begin_move(&heads, &Vec::from_iter(bases), MoveLimits::DEFAULT);
-    let base_states = base_states(room, asker, &question.bases, &moved)?;
-    let difference = room.difference(moved, state, &base_states);
+/// The same for this server's own lead, whose followers' members may name it as a witness.
+pub(super) async fn answer_own_lead(
+    feeds: &Feeds,
+    room: &RoomHandle,
+    question: Arc<Question>,
+) -> Result<SignedAnswer, JobError> {
+    let word = word(feeds, room, &question, ClientAddress(None)).await?;
+    let survey = room.run(Priority::Feed, move |room| Survey::of(room, None, question)).await?;
+    survey.sign(feeds, room, word).await
+}
 
-    let mut events = Vec::new();
-    for listed in &question.events {
-        let is_held = room.position(&listed.id).is_some()
-            && matches!(room.answer(&listed.id)?,
-                roomstate_room::Answer::Resolved(it) if it.state_hash == listed.state_hash);
-        events.push(room.position(&listed.id).filter(|_| is_held));
+/// This waits for the heads and for their merge, and refuses heads that rest on an assumption.
+async fn word(
+    feeds: &Feeds,
+    room: &RoomHandle,
+    question: &Question,
+    asker: ClientAddress,
+) -> Result<Word, JobError> {
+    let heads = witness::Question::Feed { heads: question.heads.clone(), unmerged: Vec::new() };
+    Ok(Word::Statement(feeds.witness.answer(room, heads, asker).await?.signed))
+}
+
+/// If the word is slow, the heads may be missing, and are pulled from their `holder`.
+async fn pulling_if_slow(
+    feeds: &Feeds,
+    room: &RoomHandle,
+    holder: Option<&ServerName>,
+    word: impl Future<Output = Result<Word, JobError>>,
+) -> Result<Word, JobError> {
+    let mut word = std::pin::pin!(word);
+    if let Ok(word) = timeout(Timers::DEFAULT.witness.witness_pull, &mut word).await {
+        return word;
     }
-    let listed = HashSet::from_iter(events.iter().flatten().copied());
-    let (levels, lacking) = difference.levels(question.span, &listed);
-    let mut missing = Vec::new();
-    for id in Vec::from_iter(lacking.into_iter().map(|it| room.id_at(it))) {
-        missing.extend(room.present().may_read(&asker.name, &id)?.then_some(id));
+    // Whoever is in the room can have us compare forward extremities with it anyway.
+    if let Some(holder) = holder
+        && room.require_full_access(holder).await.is_ok()
+    {
+        feeds.syncs.room(room).heard_from(holder, true);
     }
-    let descents = descents(room, difference.walk(), &question.heads, &events);
-    Ok(Survey { levels: levels[..question.bases.len()].into(), descents, missing })
+    word.await
+}
+
+impl Survey {
+    /// Surveys a question that the `asker` may put, or one of this server's own.
+    pub fn of(
+        room: &mut LiveRoom,
+        asker: Option<Sender>,
+        question: Arc<Question>,
+    ) -> Result<Self, JobError> {
+        let payer = payer(room, &asker);
+        let (heads, state) = resolve(room, &payer, &question.heads)?;
+        let difference = differences::find(room, &payer, (&heads, state), &question.bases)?;
+        let (mut events, mut has_false_hash) = (Vec::new(), false);
+        for listed in &question.events {
+            let state_hash = state_hash_before(room, &listed.id)?;
+            has_false_hash |= state_hash.is_some_and(|it| it != listed.state_hash);
+            events
+                .push(room.position(&listed.id).filter(|_| state_hash == Some(listed.state_hash)));
+        }
+        let held = Vec::from_iter(events.iter().flatten().copied());
+        let (levels, lacking) = difference.levels(question.span, &held.iter().copied().collect());
+        let mut missing = Vec::new();
+        for id in Vec::from_iter(lacking.into_iter().map(|it| room.id_at(it))) {
+            let may_read = match &asker {
+                Some(asker) => room.present().may_read(&asker.name, &id)?,
+                None => true,
+            };
+            missing.extend(may_read.then_some(id));
+        }
+        let descents = descents(room, difference.walk(), &question.heads, &events);
+        let first = &held[..held.len().min(MAX_JUDGED)];
+        let judgements = judgements::judge(room, (&question.heads, state), first)?;
+        let levels = levels[..question.bases.len()].into();
+        Ok(Self { question, asker, levels, descents, judgements, missing, has_false_hash })
+    }
+
+    /// Judges the other events, and signs the answer.
+    pub async fn sign(
+        self,
+        feeds: &Feeds,
+        room: &RoomHandle,
+        word: Word,
+    ) -> Result<SignedAnswer, JobError> {
+        let Self { question, asker, levels, descents, mut judgements, missing, .. } = self;
+        let held = question.events.iter().zip(&descents).filter(|it| it.1.is_some());
+        for ids in Vec::from_iter(held.map(|it| it.0.id).skip(judgements.len())).chunks(MAX_JUDGED)
+        {
+            let (asked, by, ids) = (question.clone(), asker.clone(), ids.to_vec());
+            let job = move |room: &mut LiveRoom| judge(room, &payer(room, &by), &asked.heads, &ids);
+            judgements.extend(match asker.clone() {
+                Some(asker) => room.run_as(asker, Priority::Feed, job).await?,
+                None => room.run(Priority::Feed, job).await?,
+            });
+        }
+        let mut judgements = judgements.into_iter();
+        let mark = |descent: Option<Descent>| {
+            let Descent { is_in, new_for } = descent?;
+            Some(Mark { judgement: judgements.next()?, is_in, new_for })
+        };
+        let answer = Answer { word, levels, marks: descents.into_iter().map(mark).collect() };
+        Ok(answer.sign(&question, missing, feeds.client.signing_key()))
+    }
+}
+
+/// In whose turn a far merge is worked out.
+pub(super) fn payer(room: &LiveRoom, asker: &Option<Sender>) -> Sender {
+    asker.clone().unwrap_or_else(|| room.context.settings.name.as_str().into())
+}
+
+/// `None` unless the room has resolved the event from its create event on.
+pub(super) fn state_hash_before(
+    room: &mut LiveRoom,
+    id: &EventId,
+) -> Result<Option<Hash>, JobError> {
+    Ok(match room.position(id).map(|_| room.answer(id)).transpose()? {
+        Some(roomstate_room::Answer::Resolved(it)) => Some(it.state_hash),
+        _ => None,
+    })
 }
 
 /// Says who leads to the events. That takes no base's state, so a base may be any set of events.
@@ -124,7 +217,7 @@ fn descent_alone(
     Ok(Answer { word, levels: vec![level; question.bases.len()], marks })
 }
 
-fn require_access(
+pub(super) fn require_access(
     room: &mut LiveRoom,
     asker: &Sender,
     question: &Question,
@@ -145,7 +238,7 @@ fn require_access(
 }
 
 /// The positions of the heads, and the state after them. The room may have been read again since the last job.
-fn resolve(
+pub(super) fn resolve(
     room: &mut LiveRoom,
     asker: &Sender,
     heads: &[EventId],
@@ -154,35 +247,6 @@ fn resolve(
     let positions = sealed_positions(room, heads).ok_or_else(was_repaired)?;
     room.require_merged(heads, asker.clone())?;
     Ok((positions, room.state_after(heads)?))
-}
-
-/// `None` unless the room has resolved all of the events from its create event on.
-fn sealed_positions(room: &LiveRoom, ids: &[EventId]) -> Option<Vec<Position>> {
-    room.require_sealed(ids).ok()?;
-    ids.iter().map(|id| room.position(id)).collect()
-}
-
-/// The states that the move needs, as far as they are cheap. A far merge is queued for a later question.
-fn base_states(
-    room: &mut LiveRoom,
-    asker: &Sender,
-    bases: &[Vec<EventId>],
-    moved: &Move,
-) -> Result<Vec<Option<StateId>>, JobError> {
-    let (mut states, mut costly) = (vec![None; bases.len()], 0);
-    for (index, base) in bases.iter().enumerate().filter(|it| moved.needs_state_of(it.0)) {
-        room.forget_lost_turn(base)?;
-        match room.require_merged(base, asker.clone()) {
-            Err(JobError::Overloaded { .. }) => continue,
-            outcome => outcome?,
-        }
-        let is_costly = room.is_merge_above(base, COSTLY_FEED_MERGE)?;
-        costly += usize::from(is_costly);
-        if !is_costly || costly <= MAX_COSTLY_BASES {
-            states[index] = Some(room.state_after(base)?);
-        }
-    }
-    Ok(states)
 }
 
 fn descents(

@@ -1,17 +1,25 @@
 //! What a resident does for members: it feeds them, proves what they ask for, and takes their
 //! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
+mod differences;
 mod events;
+mod feeding;
 mod judgements;
+mod leading;
+mod listing;
+mod marked;
 mod marks;
 mod packing;
 mod policy;
 mod publishing;
+mod questions;
 mod quiet;
 mod records;
 mod redactions;
 mod requests;
 mod shown;
+mod subscribing;
+mod updates;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -50,9 +58,15 @@ pub struct Feeds {
     proving: Proving,
     /// The way to the task of each room that has an open feed.
     publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
+    feeders: Arc<Mutex<HashMap<RoomId, feeding::Handle>>>,
+    /// The way to the task of each room whose lead has a follower.
+    leads: Arc<Mutex<HashMap<RoomId, mpsc::UnboundedSender<leading::Follower>>>>,
+    pages: Arc<marked::Pages>,
     /// By witness, until when members have paid for the connection to it.
     paid_connections: Arc<Mutex<HashMap<ServerName, Time>>>,
     failed_witnesses: Arc<RecentFailures>,
+    /// The witnesses that have lately been asked for their time.
+    read_clocks: Arc<RecentFailures>,
     quiet_lists: Arc<quiet::Lists>,
 }
 
@@ -68,7 +82,12 @@ impl Feeds {
         proving: Proving,
     ) -> Self {
         let (publishers, paid_connections, failed_witnesses, quiet_lists) = Default::default();
+        let (feeders, leads, pages, read_clocks) = Default::default();
         Self {
+            feeders,
+            leads,
+            pages,
+            read_clocks,
             rooms,
             client,
             witness,
@@ -88,6 +107,8 @@ impl Feeds {
         Router::new()
             .route("/_roomstate/v1/quiet_rooms", post(quiet::serve))
             .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
+            .route("/_roomstate/v1/rooms/{room_id}/updates", post(subscribing::updates))
+            .route("/_roomstate/v1/rooms/{room_id}/marked", post(marked::marked))
             .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
             .route("/_roomstate/v1/rooms/{room_id}/banned", post(requests::banned))
@@ -125,6 +146,11 @@ impl Feeds {
         publishers.retain(|_, publisher| !publisher.is_closed());
         let start = || publishing::start(self.clone(), room.clone());
         let _ = publishers.entry(room.room_id().into()).or_insert_with(start).try_send(application);
+    }
+
+    /// Where this server's feeder gets its rounds from.
+    fn source_of_rounds(&self, room: &RoomHandle) -> leading::Link {
+        self.lead(room)
     }
 
     fn referrals(&self, room: &RoomHandle) -> Vec<ServerName> {

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
+use roomstate_certificate::marks::{self, SignedAnswer};
 use roomstate_certificate::{At, JoinProof, Policy, Seals, Signed, Statement, StatementSignature};
 use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey, base64};
-use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
+use roomstate_federation::{Client, ClientError, Keyring, Lane, Request, escape, now};
 use roomstate_protocol::witness::{
     Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
 };
@@ -102,6 +103,34 @@ impl WitnessClient {
             .unmerged
             .take_if(|it| it.signature.server != *witness || unmerged.check(it, &keys).is_err());
         Ok(reply)
+    }
+
+    /// Posts a question about a move to one witness. The answer bears its good signature, but may be a lie.
+    pub(crate) async fn ask_marks(
+        &self,
+        witness: &ServerName,
+        path: String,
+        question: &marks::Question,
+        timeout: Duration,
+    ) -> Result<SignedAnswer, ClientError> {
+        let request = self.client.post(witness, path).bytes(question.to_bytes());
+        let signed =
+            SignedAnswer::from_bytes(&self.fetch(request, timeout).await?).map_err(bad_response)?;
+        if signed.signature.server != *witness {
+            return Err(bad_response("its answer is not the one that was asked for"));
+        }
+        self.check_marks(question, &signed).await.map(|()| signed)
+    }
+
+    /// Checks that an answer is to this question, and bears the good signature of the server that it names.
+    pub(crate) async fn check_marks(
+        &self,
+        question: &marks::Question,
+        signed: &SignedAnswer,
+    ) -> Result<(), ClientError> {
+        let witness = signed.signature.server.as_str();
+        self.obtain_key(witness, &signed.signature.key_id).await;
+        signed.check(question, &self.keys_of([witness]), &[]).map(drop).map_err(bad_response)
     }
 
     async fn ask_question(
@@ -236,7 +265,10 @@ impl WitnessClient {
         Inquiry { room_id, via, timeout, .. }: Inquiry<'_>,
     ) -> Result<Bytes, ClientError> {
         let path = room_path(room_id, &format!("{endpoint}?via={}", escape(via)));
-        let request = self.client.post(witness, path).json(&question);
+        self.fetch(self.client.post(witness, path).json(&question), timeout).await
+    }
+
+    async fn fetch(&self, request: Request, timeout: Duration) -> Result<Bytes, ClientError> {
         let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
         let response = async { request.send().await?.bytes().await }.await;
         let outcome = match &response {

@@ -4,11 +4,15 @@
 //! [`follower`] is the member's. A [`quiet`] room needs neither.
 
 mod ancestry;
+pub mod feeder;
 pub mod follower;
 mod holders;
+pub mod lead;
+pub mod list;
 pub mod publisher;
 pub mod quiet;
 mod recency;
+mod roster;
 pub mod updates;
 pub mod view;
 pub mod wire;

@@ -19,8 +19,15 @@ timers! {
     /// A resident asks those witnesses this often when nothing happens, so that its members never
     /// become stale.
     feed_idle_round: Duration = millis(2500),
-    /// A resident asks other witnesses in place of those that have not signed this long into a
-    /// round.
+    /// A feeder keeps a round for this long, for answers that are late and for members that are behind.
+    feed_kept: Duration = secs(4),
+    /// A long move and the answers to its pages are kept for this long, since all members ask for the same after a heal.
+    feed_page: Duration = secs(60),
+    /// A feeder may ask by itself for a member that no round has offered a move for this long.
+    feed_unmet: Duration = millis(1500),
+    /// A lead lists an event again for this long, while the witnesses' marks for it differ.
+    feed_doubt: Duration = secs(30),
+    /// A witness that has not answered this long into a round is slow, and no member waits for it.
     feed_hedge: Duration = millis(450),
     /// A resident leaves a witness that has failed to sign alone for these pauses, counted from its question.
     feed_witness_retry: RangeInclusive<Duration> = secs(1)..=secs(4),

@@ -6,8 +6,6 @@
 //! shared  = bytes(question)  bytes(answer)  bytes(power_levels)  varint(unmerged)  bytes(copies)
 //! ```
 
-use std::collections::HashSet;
-
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::marks::{Question, SignedAnswer, unpack_copies};
 use roomstate_certificate::{Hash, Invalid, RoomRef};
@@ -60,7 +58,7 @@ pub struct Shared {
     pub unmerged: usize,
     /// The [packed](roomstate_certificate::marks::pack_copies) PDUs of the listed events that are new for the
     /// member's base, ancestors first. They may include some that it has had as loose events, and lack some that
-    /// did not fit.
+    /// did not fit. The power levels that a listed redaction cites come too.
     pub copies: Vec<u8>,
 }
 
@@ -154,14 +152,9 @@ impl Shared {
         chunk::check_id(&self.power_levels, state_hash, Range::entry("m.room.power_levels", ""))
     }
 
-    /// The PDUs. Each is a listed event of the room, and nothing proves its signatures.
+    /// The PDUs. Each is an event of the room, and nothing proves its signatures.
     pub fn copies(&self, room: &RoomRef) -> Result<Vec<Pdu>, Invalid> {
-        let copies = unpack_copies(&self.copies, room)?;
-        let listed = HashSet::<_>::from_iter(self.question.events.iter().map(|it| it.id));
-        match copies.iter().all(|it| listed.contains(&it.id())) {
-            true => Ok(copies),
-            false => Err(DecodeError("an event comes that is not listed").into()),
-        }
+        unpack_copies(&self.copies, room)
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Base {
 }
 
 /// The body of `POST …/marked`, by which a member has a resident ask its witnesses. The response is one [`Update`].
-/// It is refused with 503 if fewer than `threshold` have answered.
+/// It has whatever answers have come, which may be too few. A removed server may ask about the heads that it may read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkedRequest {
     /// The question's heads: those after a gap's move, or for pending events the present ones.

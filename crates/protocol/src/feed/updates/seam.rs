@@ -56,4 +56,6 @@ pub enum Check {
     Unresolved,
     /// It has another state before a listed event.
     FalseHash,
+    /// It has moved members with it.
+    Served,
 }

@@ -56,7 +56,7 @@ impl<'a> Count<'a> {
         Self::of_checked(question, answers.collect(), voters.policy.threshold())
     }
 
-    pub(super) fn of_checked(
+    pub(crate) fn of_checked(
         question: &'a Question,
         mut answers: Vec<&'a Answer>,
         threshold: usize,
