@@ -7,12 +7,11 @@ use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
-use roomstate_certificate::frame::Age;
 use roomstate_certificate::{Hash, JudgedEvent};
 use roomstate_event::{EventId, Pdu, base64};
 use roomstate_protocol::sync::wire;
 use roomstate_room::assumed::Source;
-use roomstate_room::{Position, Reach};
+use roomstate_room::{Age, Position, Reach};
 
 use crate::member::{Cursor, Ending, Frontier, Member};
 use crate::policy::{Awaited, hide_unapproved, read_with_answers};
@@ -438,15 +437,14 @@ fn judge(
     age: Age,
 ) -> Result<Vec<JudgedEvent>, JobError> {
     let positions = Vec::from_iter(positions.into_iter().filter(|&it| !room.is_outlier_at(it)));
-    let events: Result<Vec<_>, _> = positions.iter().map(|&it| room.event_at(it)).collect();
-    let (events, mut unmerged) = (events?, HashSet::new());
-    for message in events.iter().filter(|it| age == Age::New && it.state_key().is_none()) {
-        unmerged.extend((!room.present().has_merged(&message.id())?).then(|| message.id()));
-    }
     let parents = room.present().parents()?;
-    let mut events = Vec::from_iter(
-        room.judge_frame(&parents, &events, age)?.into_iter().map(JudgedEvent::from),
-    );
+    let (mut events, mut unmerged) =
+        (room.judge_stretch(&parents, &positions, age)?, HashSet::new());
+    for JudgedEvent { pdu, .. } in
+        events.iter().filter(|it| age == Age::New && it.pdu.state_key().is_none())
+    {
+        unmerged.extend((!room.present().has_merged(&pdu.id())?).then(|| pdu.id()));
+    }
     // The state of the parents may lack the sender's join, and it may lack a ban. The present has both.
     for event in events.iter_mut().filter(|it| unmerged.contains(&it.pdu.id())) {
         event.is_shown = event.is_accepted
@@ -455,7 +453,7 @@ fn judge(
                 outcome => outcome.map(|()| true)?,
             };
     }
-    // A frame knows neither the restrictions nor the ancestors of what is not in it.
+    // A stretch shows neither the restrictions nor the ancestors of what is not in it.
     let accepted = events.iter().filter(|it| it.is_accepted).map(|it| &it.pdu);
     let forbidden = room.present().forbidden(accepted)?;
     for event in &mut events {

@@ -35,6 +35,7 @@ pub use room::redactions::is_kept_whole;
 pub use room::resets::StateChange;
 pub use room::restore::Restoring;
 pub use room::restrictions::{Effect, Restrictions, SERVER_ACL, is_restriction};
+pub use room::showing::Age;
 pub use room::{Inserted, Room};
 pub use roomstate_resolve::{
     Algorithm, DetachedState, HistoryError, RULE_SET, StateId, Verdict, begins_room,

@@ -15,6 +15,7 @@ pub(crate) mod redactions;
 pub(crate) mod resets;
 pub(crate) mod restore;
 pub(crate) mod restrictions;
+pub(crate) mod showing;
 mod subjects;
 mod summary;
 pub(crate) mod waiting;

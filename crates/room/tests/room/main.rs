@@ -3,5 +3,6 @@
 mod assumed;
 mod moves;
 mod reconstruction;
+mod showing;
 mod subjects;
 mod templates;
