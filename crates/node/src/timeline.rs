@@ -85,7 +85,7 @@ impl Timeline {
                 let from =
                     from.map(|it| if let Token::Member(cursor) = it { cursor } else { unknown });
                 let mut page = member.timeline(from, limit as u64).await?;
-                let mut events = Vec::from_iter(page.events.into_iter().map(JudgedEvent::from));
+                let mut events = page.events;
                 page.is_limited |= member.hide_unapproved(events.iter_mut().collect()).await?;
                 let next = Some(Token::Member(page.next));
                 Ok(Batch { events, next, is_limited: page.is_limited, has_gap: page.has_gap })

@@ -13,7 +13,7 @@ use crate::{Database, StoreError};
 
 /// Raise it with any change to the files that an earlier version cannot read. The stamp itself must
 /// stay where it is.
-const STORE_FORMAT: u8 = 7;
+const STORE_FORMAT: u8 = 8;
 /// This format has no count files, and is upgraded in place. The later ones only lack some kinds of
 /// rows and records, which is no obstacle to reading them.
 const UNCOUNTED_FORMAT: u8 = 1;

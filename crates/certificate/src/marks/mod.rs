@@ -204,6 +204,14 @@ impl Word {
         }
     }
 
+    /// The witness.
+    pub fn signer(&self) -> &str {
+        match self {
+            Self::Statement(signed) => &signed.signature.server,
+            Self::Attestation(signed) => &signed.signature.server,
+        }
+    }
+
     /// How fresh the witness found the heads.
     pub fn freshness(&self) -> Freshness {
         match self {

@@ -413,7 +413,7 @@ impl<'a> Follower<'a> {
         self.deliver(sketch);
         let question = question(&mut sketch.room, heads, &[self.view.heads().into()], list);
         self.count(&mut sketch.room, &question, |view, ledger, count| {
-            view.take_move(ledger, count, true)
+            view.take_move(ledger, count, true).map(drop)
         })
     }
 
@@ -464,6 +464,14 @@ impl Ledger for MemoryLedger<'_> {
 
     fn select(&mut self, selection: Selection) -> Vec<EventId> {
         self.0.iter().filter(|it| selection.matches(it.1)).map(|it| *it.0).collect()
+    }
+
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    fn may_come_loose(&mut self, _: &EventId) -> bool {
+        true
     }
 
     fn is_restriction(&mut self, id: &EventId) -> Option<bool> {

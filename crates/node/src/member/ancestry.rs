@@ -10,9 +10,7 @@ use roomstate_certificate::marks::{Listed, MAX_LISTED, Question, Span};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Lane, now};
 use roomstate_protocol::feed::view::Count;
-use roomstate_protocol::feed::wire::{
-    AncestryRequest, MAX_HEADS, MAX_PAGE_STARTS, Place, PlaceRequest,
-};
+use roomstate_protocol::feed::wire::{MAX_HEADS, Place, PlaceRequest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
@@ -67,15 +65,6 @@ impl Inner {
         self.ask_descent(events, held, TIMERS.feed.member_gap_hedge).await
     }
 
-    /// Those of some messages that precede the loss of the right which `entry` takes from them.
-    pub(super) async fn before_first_loss(
-        &self,
-        messages: &[EventId],
-        entry: Option<EventId>,
-    ) -> Result<BTreeSet<EventId>, MemberError> {
-        self.ask_ancestry(messages, entry.as_slice(), true, TIMERS.join.join_doubt).await
-    }
-
     async fn ask_descent(
         &self,
         events: &[EventId],
@@ -107,65 +96,24 @@ impl Inner {
         Question { create: self.create.id(), heads, bases, span: Span::ALL, events }
     }
 
-    async fn ask_ancestry(
-        &self,
-        events: &[EventId],
-        of: &[EventId],
-        of_first_loss: bool,
-        hedge: Duration,
-    ) -> Result<BTreeSet<EventId>, MemberError> {
-        let mut ancestors = BTreeSet::new();
-        for events in events.chunks(MAX_PAGE_STARTS) {
-            let request = AncestryRequest { events: events.into(), of: of.into(), of_first_loss };
-            let answers = self.ask_prompt_witnesses(&request, hedge).await?;
-            ancestors.extend(events.iter().zip(answers).filter(|it| it.1).map(|it| *it.0));
-        }
-        Ok(ancestors)
-    }
-
-    /// One event can have all members ask at once, and nearly all name the same popular witnesses. So the
-    /// others are asked only if those that answered first last time fail, differ or are slow.
-    async fn ask_prompt_witnesses(
-        &self,
-        request: &AncestryRequest,
-        hedge: Duration,
-    ) -> Result<Vec<bool>, MemberError> {
-        let prompt = self.contacts.lock().prompt_witnesses.clone();
-        let (answer, witnesses) =
-            self.ask_witnesses_alike((&prompt, hedge), ("ancestry", request), identity).await?;
-        self.contacts.lock().prompt_witnesses = witnesses;
-        Ok(answer)
-    }
-
-    /// The first answer that `threshold` witnesses give alike.
+    /// The first answer that `threshold` witnesses give alike. A notary's does not count while another contradicts it.
     pub(super) async fn agreed_answer<Response: DeserializeOwned + Send, T: PartialEq>(
         &self,
         endpoint: &str,
         body: &(impl Serialize + Sync),
         read: impl Fn(Response) -> T + Sync,
     ) -> Result<T, MemberError> {
-        Ok(self.ask_witnesses_alike((&[], Duration::ZERO), (endpoint, body), read).await?.0)
-    }
-
-    /// The same with those who gave it. A notary's answer does not count while another contradicts it.
-    async fn ask_witnesses_alike<Response: DeserializeOwned + Send, T: PartialEq>(
-        &self,
-        first: (&[ServerName], Duration),
-        (endpoint, body): (&str, &(impl Serialize + Sync)),
-        read: impl Fn(Response) -> T + Sync,
-    ) -> Result<(T, Vec<ServerName>), MemberError> {
         for _ in 0..ROUNDS {
             let asking = self.services.ask_until_alike(
                 (&self.policy, Some(self)),
-                first,
                 (room_path(self.create.room_id(), endpoint), body),
                 |witness, response| (witness, read(response)),
                 |one, other| one.1 == other.1,
             );
-            let ((last, answer), others) = asking.await?;
+            let ((last, answer), _) = asking.await?;
             let second = Box::pin(self.second_answer(&last, (endpoint, body))).await.map(&read);
             if second.is_none_or(|it| it == answer) {
-                return Ok((answer, others.into_iter().map(|it| it.0).chain([last]).collect()));
+                return Ok(answer);
             }
             sleep(TIMERS.join.join_doubt).await;
         }
@@ -175,20 +123,16 @@ impl Inner {
 
 impl Services {
     /// The first answer that `threshold` witnesses give alike, with the others that are like it.
-    /// For the time `hedge` it asks the witnesses `first` alone, if those are enough. Without a `member`, the
-    /// caller must see to it that their word counts.
+    /// Without a `member`, the caller must see to it that their word counts.
     pub(super) async fn ask_until_alike<Response: DeserializeOwned, T>(
         &self,
         (policy, member): (&Policy, Option<&Inner>),
-        (first, hedge): (&[ServerName], Duration),
         (path, body): (String, &(impl Serialize + Sync)),
         read: impl Fn(ServerName, Response) -> T + Sync,
         are_alike: impl Fn(&T, &T) -> bool,
     ) -> Result<(T, Vec<T>), MemberError> {
         let trusted = policy.witnesses().iter().filter(|it| !self.convictions.is_convicted(it));
-        let (first, others): (Vec<_>, Vec<_>) = trusted.cloned().partition(|it| first.contains(it));
-        let at_once = if first.len() < policy.threshold() { usize::MAX } else { first.len() };
-        let requests = Requests::new([first, others].concat(), at_once, |witness| {
+        let requests = Requests::new(trusted.cloned().collect(), usize::MAX, |witness| {
             let request = self.client.post(&witness, &path).json(body).lane(Lane::Join);
             let request = request.timeout(TIMERS.feed.member_stale);
             let sending = request.max_response_bytes(MAX_ANSWER_BYTES).send();
@@ -199,10 +143,6 @@ impl Services {
                 sending.await?.json().await.map(|response| read(witness, response))
             }
         });
-        requests
-            .hedging_after(hedge)
-            .until_alike(policy.threshold(), are_alike)
-            .await
-            .ok_or_else(not_alike)
+        requests.until_alike(policy.threshold(), are_alike).await.ok_or_else(not_alike)
     }
 }

@@ -77,7 +77,7 @@ impl Member {
     pub async fn event(&self, id: EventId) -> Result<JudgedEvent, MemberError> {
         let stored = self.read(move |member, database, _| entries::entry_of(member, database, &id));
         if let Some((_, entry)) = stored.await? {
-            return Ok(entry.event.into());
+            return Ok(entry.event);
         }
         self.require_readable(id).await?;
         let fetched = self.fetch_judged(&EventsRequest::Ids(vec![id])).await?.pop();

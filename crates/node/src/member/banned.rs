@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use futures::TryFutureExt;
 use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::ClientError;
 use roomstate_protocol::feed::wire::BannedRequest;
 
-use super::{Member, MemberError, TIMERS};
+use super::{Member, MemberError};
 
 /// Enough for some 400,000 user IDs.
 const MAX_LIST_BYTES: usize = 16 << 20;
@@ -48,16 +47,6 @@ impl Member {
         lists.sort_by_key(Vec::len);
         let mut seen = BTreeSet::new();
         Ok(lists.into_iter().flatten().filter(|user| seen.insert(user.clone())).collect())
-    }
-
-    /// All banned users, by one resident's word. In a heal all members ask, so the witnesses are spared.
-    pub(super) async fn banned_as_a_resident_says(
-        &self,
-        at: &At,
-    ) -> Result<Vec<String>, MemberError> {
-        let residents = self.before_witnesses(self.contacts.lock().for_a_gap());
-        let ask = |resident| self.ask_for_banned(resident, at, None).err_into();
-        Ok(self.ask_in_order(residents, TIMERS.feed.member_gap_hedge, ask).await?.1)
     }
 
     async fn ask_for_banned(

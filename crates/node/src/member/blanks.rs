@@ -6,20 +6,20 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
-use roomstate_certificate::Link;
 use roomstate_event::EventId;
 use roomstate_protocol::Backoff;
+use roomstate_protocol::feed::updates::EventsRequest;
 use roomstate_store::Database;
 use tokio::time::{sleep, timeout};
 
 use super::entries::{Row, blank_at};
 use super::extent::Extent;
-use super::paging::Wanted;
-use super::{Inner, Member, MemberError, TIMERS, View, timeline};
+use super::updates::Copies;
+use super::{Inner, Member, MemberError, TIMERS, View, moves};
 
-/// How many pages one round asks for, and how many events each has.
-const PAGES: usize = 8;
-const PAGE_EVENTS: usize = 64;
+/// How many requests that bring nothing one round makes of each witness, and how many events each names.
+const REQUESTS: usize = 8;
+const EVENTS_AT_ONCE: usize = 64;
 
 /// The events of the timeline that lack their content.
 #[derive(Default)]
@@ -27,7 +27,7 @@ struct Blanks {
     /// The epoch and the position up to which the timeline has been searched.
     searched: (u32, u64),
     /// By position, each with how often it has been asked for.
-    events: BTreeMap<u64, (Link, u32)>,
+    events: BTreeMap<u64, (EventId, u32)>,
 }
 
 pub(super) async fn keep_fetching(member: &Member) {
@@ -45,49 +45,41 @@ pub(super) async fn keep_fetching(member: &Member) {
             blanks.update(member, database, view.progress.timeline).map(|()| blanks)
         };
         blanks = member.read(update).await.unwrap_or_default();
-        let (mut asked, mut pages_left) = (HashSet::new(), PAGES);
-        while pages_left > 0
-            && let Some(link) = blanks.next(&asked)
+        let (mut asked, mut requests_left) = (HashSet::new(), REQUESTS);
+        while requests_left > 0
+            && let Some(ids) = blanks.next(&asked)
         {
-            asked.insert(link.id);
-            let has_helped =
-                Box::pin(ask_witnesses(member, link, &mut asked)).await.unwrap_or(false);
-            pages_left -= usize::from(!has_helped);
+            asked.extend(ids.clone());
+            let has_helped = Box::pin(ask_witnesses(member, ids)).await.unwrap_or(false);
+            requests_left -= usize::from(!has_helped);
         }
-        for (link, tries) in blanks.events.values_mut() {
-            *tries += u32::from(asked.contains(&link.id));
+        for (id, tries) in blanks.events.values_mut() {
+            *tries += u32::from(asked.contains(id));
         }
     }
 }
 
-/// Asks for the page that begins at an event, until a witness has that event whole. Says whether one
-/// had, and notes what else the pages had as `asked`.
-async fn ask_witnesses(
-    member: &Member,
-    link: Link,
-    asked: &mut HashSet<EventId>,
-) -> Result<bool, MemberError> {
-    let Some((at, state_hash)) = member.view.borrow().progress.last_state() else {
-        return Ok(false);
-    };
-    let wanted = Wanted { from: &[link], held: &[], limit: PAGE_EVENTS, at: &at, state_hash };
-    for witness in Vec::from_iter(member.witnesses()) {
-        let asking = timeout(TIMERS.feed.member_patience, member.page_from(witness, &wanted));
-        let Ok(Ok((mut page, _))) = asking.await else { continue };
-        asked.extend(page.events.iter().map(|event| event.pdu.id()));
-        page.events.retain(|event| event.pdu.is_whole());
-        let is_whole = page.events.iter().any(|event| event.pdu.id() == link.id);
-        // A redaction of an old room names its target only in its whole copy.
-        let reaches = member.judge_page(&wanted, &mut page).await?;
-        let repeat = move |member: &Inner, database: &mut Database, view: &mut View| {
-            timeline::repeat_with_content(member, database, view, page.events, &reaches)
-        };
-        member.write(repeat).await?;
-        if is_whole {
-            return Ok(true);
+/// Asks one witness after another, until each of some events has come whole. Says whether any has.
+async fn ask_witnesses(member: &Member, mut ids: Vec<EventId>) -> Result<bool, MemberError> {
+    let (wanted, mut witnesses) =
+        (ids.len(), Vec::from_iter(member.witnesses()).into_iter().peekable());
+    while let Some(witness) = witnesses.peek().filter(|_| !ids.is_empty()).cloned() {
+        let request = EventsRequest::Ids(ids.clone());
+        let asking = timeout(TIMERS.feed.member_patience, member.events_from(witness, &request));
+        let events = asking.await.ok().and_then(Result::ok).unwrap_or_default().0.into_iter();
+        let copies = Copies::new(events.map(|it| it.0).filter(|it| it.is_whole()).rev().collect());
+        // It may have had more than fits into one answer.
+        if copies.events.is_empty() {
+            witnesses.next();
+            continue;
         }
+        ids.retain(|id| copies.get(id).is_none());
+        let take = move |member: &Inner, database: &mut Database, view: &mut View| {
+            moves::take_copies(member, database, view, &copies)
+        };
+        member.write(take).await?;
     }
-    Ok(false)
+    Ok(ids.len() < wanted)
 }
 
 impl Blanks {
@@ -104,17 +96,20 @@ impl Blanks {
             self.events.extend(blank_at(member, database, position)?.map(|it| (position, (it, 0))));
         }
         self.searched = (extent.epoch, extent.next);
-        for (position, (link, tries)) in std::mem::take(&mut self.events) {
-            if Row::of(member, database, &link.id)?.is_some_and(|row| row.is_blank()) {
-                self.events.insert(position, (link, tries));
+        for (position, (id, tries)) in std::mem::take(&mut self.events) {
+            if Row::of(member, database, &id)?.is_some_and(|row| row.is_blank()) {
+                self.events.insert(position, (id, tries));
             }
         }
         Ok(())
     }
 
     /// The newest of those that have been asked for least.
-    fn next(&self, asked: &HashSet<EventId>) -> Option<Link> {
-        let others = self.events.values().rev().filter(|(link, _)| !asked.contains(&link.id));
-        others.min_by_key(|(_, tries)| *tries).map(|(link, _)| *link)
+    fn next(&self, asked: &HashSet<EventId>) -> Option<Vec<EventId>> {
+        let mut others =
+            Vec::from_iter(self.events.values().rev().filter(|it| !asked.contains(&it.0)));
+        others.sort_by_key(|(_, tries)| *tries);
+        let ids = Vec::from_iter(others.into_iter().take(EVENTS_AT_ONCE).map(|it| it.0));
+        (!ids.is_empty()).then_some(ids)
     }
 }

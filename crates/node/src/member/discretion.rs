@@ -3,7 +3,7 @@
 //! A member holds too little of the state to tell whether a server is in the room. So it goes by the
 //! restrictions that pass in its feed, and leaves the decision to others when it is in doubt.
 
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::JudgedEvent;
 use roomstate_event::{Pdu, json};
 use serde::{Deserialize, Serialize};
 
@@ -25,9 +25,9 @@ impl Discretion {
     }
 
     /// Takes in an event that is new to the timeline.
-    pub fn note(&mut self, event: &SealedEvent) {
+    pub fn note(&mut self, event: &JudgedEvent) {
         let pdu = &event.pdu;
-        if !event.record.accepted {
+        if !event.is_accepted {
             return;
         }
         if (pdu.event_type(), pdu.state_key()) == ("m.room.join_rules", Some("")) {

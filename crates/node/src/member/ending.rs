@@ -51,15 +51,20 @@ pub struct Handover {
     pub newest: EventId,
 }
 
-/// An ending is cloned for every request, and a handover can list a whole heal.
-mod shared {
+/// For what is cloned for every request, and can be large.
+pub(super) mod shared {
     use super::*;
 
-    pub fn serialize<S: serde::Serializer>(it: &Handover, to: S) -> Result<S::Ok, S::Error> {
-        it.serialize(to)
+    pub fn serialize<T: Serialize, S: serde::Serializer>(
+        it: &Arc<T>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        T::serialize(it, to)
     }
 
-    pub fn deserialize<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Arc<Handover>, D::Error> {
-        Handover::deserialize(from).map(Arc::new)
+    pub fn deserialize<'a, T: Deserialize<'a>, D: serde::Deserializer<'a>>(
+        from: D,
+    ) -> Result<Arc<T>, D::Error> {
+        T::deserialize(from).map(Arc::new)
     }
 }

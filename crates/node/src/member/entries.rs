@@ -2,8 +2,8 @@
 
 use std::io;
 
-use roomstate_certificate::Link;
-use roomstate_certificate::frame::{SealedEvent, UncheckedSignatures};
+use roomstate_certificate::JudgedEvent;
+use roomstate_certificate::frame::UncheckedSignatures;
 use roomstate_event::EventId;
 use roomstate_store::Database;
 
@@ -13,17 +13,19 @@ use crate::policy_server::Approval;
 
 /// An event in the timeline.
 pub(super) struct Entry {
-    pub event: SealedEvent,
+    pub event: JudgedEvent,
     /// The position of the last event that came with it, where their certificate is kept.
     pub anchor: u64,
     /// Whether a redaction in the timeline has erased its content.
     pub is_redacted: bool,
-    /// Whether it came before the heads led to it. The timeline may then lack its ancestors.
+    /// Whether it came loose, and the heads have not led to it since.
     pub is_unmerged: bool,
     /// Whether an earlier entry has it without its content.
     pub is_repeat: bool,
     /// Whether it has filled a gap, so that newer events lie before it.
     pub is_backfilled: bool,
+    /// Whether it has been shown, and was hidden later.
+    pub was_shown: bool,
 }
 
 /// An event's row, whose header tells enough for most purposes. Decoding the event means hashing it.
@@ -45,6 +47,7 @@ const BLANK: u8 = 4;
 const REPEAT: u8 = 8;
 const BACKFILLED: u8 = 16;
 const APPROVALS: [(u8, Approval); 2] = [(32, Approval::Given), (64, Approval::Refused)];
+const WAS_SHOWN: u8 = 128;
 
 impl Row {
     /// The row of an event. After a loss, its position may have gone to another.
@@ -54,7 +57,7 @@ impl Row {
         Ok(row.filter(|row| row.bytes[FLAGS_AT + 1..HEADER_BYTES] == id.as_bytes()[..ID_BYTES]))
     }
 
-    fn at(member: &Inner, database: &mut Database, position: u64) -> io::Result<Option<Self>> {
+    pub fn at(member: &Inner, database: &mut Database, position: u64) -> io::Result<Option<Self>> {
         let stored = database.get(TIMELINE, &member.tables.key(position.to_be_bytes()))?;
         Ok(stored.filter(|bytes| bytes.len() > HEADER_BYTES).map(|bytes| Self { position, bytes }))
     }
@@ -89,7 +92,7 @@ impl Row {
         signatures: UncheckedSignatures,
     ) -> io::Result<()> {
         let Some(Entry { event, .. }) = self.decode(member) else { return Ok(()) };
-        self.bytes.splice(HEADER_BYTES.., SealedEvent { signatures, ..event }.to_bytes());
+        self.bytes.splice(HEADER_BYTES.., JudgedEvent { signatures, ..event }.to_bytes());
         database.put(TIMELINE, &member.tables.key(self.position.to_be_bytes()), &self.bytes)
     }
 
@@ -112,12 +115,13 @@ impl Row {
 
     pub fn decode(&self, member: &Inner) -> Option<Entry> {
         Some(Entry {
-            event: SealedEvent::from_bytes(&self.bytes[HEADER_BYTES..], &member.room).ok()?,
+            event: JudgedEvent::from_bytes(&self.bytes[HEADER_BYTES..], &member.room).ok()?,
             anchor: u64::from_be_bytes(*self.bytes.first_chunk()?),
             is_redacted: self.bytes[FLAGS_AT] & REDACTED != 0,
             is_unmerged: self.is_unmerged(),
             is_repeat: self.bytes[FLAGS_AT] & REPEAT != 0,
             is_backfilled: self.bytes[FLAGS_AT] & BACKFILLED != 0,
+            was_shown: self.bytes[FLAGS_AT] & WAS_SHOWN != 0,
         })
     }
 }
@@ -155,9 +159,9 @@ pub(super) fn blank_at(
     member: &Inner,
     database: &mut Database,
     position: u64,
-) -> io::Result<Option<Link>> {
+) -> io::Result<Option<EventId>> {
     let row = Row::at(member, database, position)?.filter(Row::is_blank);
-    Ok(row.and_then(|row| row.decode(member)).map(|entry| entry.event.record.link()))
+    Ok(row.and_then(|row| row.decode(member)).map(|entry| entry.event.pdu.id()))
 }
 
 pub(super) fn store(
@@ -166,7 +170,8 @@ pub(super) fn store(
     position: u64,
     entry: &Entry,
 ) -> io::Result<()> {
-    let Entry { event, anchor, is_redacted, is_unmerged, is_repeat, is_backfilled } = entry;
+    let Entry { event, anchor, is_redacted, is_unmerged, is_repeat, is_backfilled, was_shown } =
+        entry;
     let is_blank = event.is_shown && !event.pdu.is_whole() && !is_redacted;
     let flags = [
         (*is_redacted, REDACTED),
@@ -174,6 +179,7 @@ pub(super) fn store(
         (is_blank, BLANK),
         (*is_repeat, REPEAT),
         (*is_backfilled, BACKFILLED),
+        (*was_shown, WAS_SHOWN),
     ];
     let flags = flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag).sum();
     let id = event.pdu.id();

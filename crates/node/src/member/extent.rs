@@ -48,6 +48,3 @@ impl Extent {
         self.next += 1;
     }
 }
-
-/// A gap of more events than this is left unfilled. The backlog of a long partition fits.
-pub(super) const LARGEST_GAP: usize = 40_000;

@@ -10,6 +10,7 @@ use roomstate_protocol::feed::view::{Count, Facts};
 use roomstate_room::Reach;
 
 use super::marks::not_alike;
+use super::reach::POWER_LEVELS;
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS};
 use crate::rooms::{Levels, member_erasures};
@@ -17,8 +18,7 @@ use crate::rooms::{Levels, member_erasures};
 /// So many residents get a try whose state hashes the witnesses do not confirm.
 const MOST_DOUBTED: usize = 3;
 /// How many of the power levels that redactions have cited are kept at hand.
-const MOST_CITED: usize = 16;
-const POWER_LEVELS: &str = "m.room.power_levels";
+pub(super) const MOST_CITED: usize = 16;
 
 /// The power levels that were fetched last for a redaction, newest first.
 pub(super) type CitedLevels = VecDeque<Pdu>;
@@ -105,7 +105,16 @@ impl Inner {
         let Some((last, _)) = last else {
             return Ok(BTreeSet::from_iter(heads).into_iter().collect());
         };
-        let question = self.descent_question(&[&heads[..], &last].concat(), &[&last, &heads]);
+        self.tips_of(&heads, &last).await
+    }
+
+    /// Those of our `heads` and of the `last` events that no other leads to, in the order of their IDs.
+    pub(super) async fn tips_of(
+        &self,
+        heads: &[EventId],
+        last: &[EventId],
+    ) -> Result<Vec<EventId>, MemberError> {
+        let question = self.descent_question(&[heads, last].concat(), &[last, heads]);
         let below = |count: &Count| count.led_to_by(0).zip(count.led_to_by(1));
         let agreement =
             self.ask_marks(question, TIMERS.join.join_doubt, |it| below(it).is_some()).await?;

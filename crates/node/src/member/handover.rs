@@ -5,18 +5,18 @@ use std::io;
 
 use roomstate_event::EventId;
 use roomstate_federation::now;
+use roomstate_protocol::feed::view::LARGEST_GAP;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::delivery::{Refusal, give_up};
 use super::ending::{Ending, Handover};
 use super::entries::{Row, blank_at, entry_at, position_of};
-use super::extent::LARGEST_GAP;
 use super::outgoing::{Commitment, Outgoing};
 use super::own_copies::Left;
-use super::progress::{OWED, Progress, ids_of};
+use super::progress::{Moves, OWED, Progress};
 use super::timeline::{has_had, prune};
-use super::{Inner, Member, TIMERS, View, links, outgoing, suspects};
+use super::{Inner, Member, TIMERS, View, ledger, links, outgoing};
 use crate::author::old_parents::{require_no_reset, unguarded};
 use crate::keys::Verified;
 use crate::policy_server::Approval;
@@ -122,7 +122,7 @@ impl Member {
             let start = survey.until.max(view.progress.timeline.first);
             survey.until = view.progress.timeline.next.min(start + READ_AT_ONCE);
             for position in start..survey.until {
-                survey.blanks.extend(blank_at(member, database, position)?.map(|link| link.id));
+                survey.blanks.extend(blank_at(member, database, position)?);
                 let Some(entry) = entry_at(member, database, position)? else { continue };
                 let approval =
                     Row::of(member, database, &entry.event.pdu.id())?.and_then(|it| it.approval());
@@ -151,9 +151,7 @@ impl Progress {
         let has_removal = self.last_readable.as_ref().is_none_or(|(last, _)| has_all(last));
         match &self.ending {
             None if has_heads && has_all(unmerged) => Readiness::Continues,
-            None if may_leave_heads && has_bans && self.unmerged_bans.values().all(&has) => {
-                Readiness::BeginsAnew
-            }
+            None if may_leave_heads && has_bans => Readiness::BeginsAnew,
             Some(Ending::Removed(_) | Ending::Lost) if has_heads => Readiness::Continues,
             Some(Ending::Removed(_)) if has_removal || has_bans => Readiness::BeginsAnew,
             Some(Ending::Lost) if has_bans => Readiness::BeginsAnew,
@@ -194,10 +192,16 @@ fn take_over(
     let limit = if readiness == Readiness::Continues { LARGEST_GAP } else { 0 };
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), &heads));
-    let gaps = progress.gaps.iter().flatten();
-    if let Some(earliest) = gaps.clone().min_by_key(|gap| gap.opened_at) {
-        positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &earliest.held)));
-    }
+    positions
+        .extend(progress.moves.gaps().iter().flat_map(|gap| between(&gap.to.heads, &gap.base)));
+    positions.extend(
+        progress
+            .moves
+            .pending()
+            .iter()
+            .flat_map(|it| &it.events)
+            .filter_map(|id| room.position(id)),
+    );
     // The events of a branch that the member has left come again once the room merges it.
     let is_limited = positions.len() >= limit || !lacked.is_empty();
     let is_whole = |id: &&EventId| {
@@ -249,8 +253,7 @@ fn end_timeline(
     mut handover: Handover,
 ) -> io::Result<()> {
     // Clients have passed such an event without getting it, and the room may show it.
-    let is_hidden = |it: &(_, _)| it.1 != suspects::Reason::Restricts;
-    handover.is_limited |= suspects::all(member, database)?.iter().any(is_hidden);
+    handover.is_limited |= ledger::hides_any(member, database)?;
     let mut unseen = Vec::new();
     for id in handover.events {
         let row = Row::of(member, database, &id)?;
@@ -290,7 +293,7 @@ fn end_timeline(
     prune(member, database, extent, 0)?;
     view.progress.ending =
         Some(Ending::Resident(Handover { events, repeats, first, ..handover }.into()));
-    view.progress.gaps = Default::default();
+    view.progress.moves = Moves::default().into();
     Ok(())
 }
 

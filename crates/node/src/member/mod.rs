@@ -1,7 +1,8 @@
 //! Being a member of a room: taking part by checking proofs, without holding the history.
 //!
 //! A server is a member from the moment that its join is verified. It then follows one resident's
-//! feed (`following`) unless the room is quiet (`resting`), keeps the newest events (`timeline`), fills the gaps in them (`gaps`),
+//! feed (`following`) unless the room is quiet (`resting`), takes the moves that its witnesses vouch for
+//! (`updates`, `moves`), keeps the newest events (`timeline`), asks for those that it lacks (`gaps`, `pending`),
 //! makes its users' events (`sending`, `delivery`), and answers for states (`answers`). `docs/protocol/members.md` has
 //! the whole picture, and `feed` is the resident's side.
 
@@ -9,7 +10,6 @@ mod ancestry;
 mod answers;
 mod authoring;
 mod banned;
-mod bans;
 mod blanks;
 mod changes;
 mod conditions;
@@ -18,21 +18,20 @@ mod discretion;
 mod ending;
 mod entries;
 mod error;
-mod evasions;
 mod extent;
 mod fetching;
-mod first_look;
 mod following;
 mod forgotten;
 mod frontier;
 mod gaps;
 mod handover;
 mod invites;
-mod last_pages;
+mod ledger;
 mod left_branch;
 mod links;
-mod lost_restrictions;
 mod marks;
+mod migration;
+mod moves;
 mod notaries;
 mod old_redactions;
 mod outgoing;
@@ -40,8 +39,8 @@ mod owed;
 mod own_copies;
 mod own_joins;
 mod own_tips;
-mod paging;
 mod parents;
+mod pending;
 mod plans;
 mod policy;
 mod progress;
@@ -57,14 +56,11 @@ mod residents;
 mod resting;
 mod restored;
 mod scrolling;
-mod second_look;
 mod second_opinion;
 mod sending;
-mod suspects;
 mod timeline;
 mod transactions;
-mod undone_kicks;
-mod unmerged;
+mod updates;
 mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -77,8 +73,8 @@ use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, now};
+use roomstate_protocol::feed::Recency;
 use roomstate_protocol::feed::wire::MAX_HEADS;
-use roomstate_protocol::feed::{BanHolders, Recency};
 use roomstate_protocol::witness::Age;
 use roomstate_protocol::{Time, Timers};
 use roomstate_store::{Database, Loss};
@@ -95,7 +91,7 @@ pub use self::error::MemberError;
 pub(crate) use self::extent::Cursor;
 pub use self::frontier::Frontier;
 use self::outgoing::Outgoing;
-use self::progress::{OUTBOX, OWED, Part, Progress, Tables};
+use self::progress::{OUTBOX, OWED, Progress, Tables};
 pub use self::reading::{Snapshot, StoredEvent};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
@@ -181,6 +177,8 @@ pub struct Inner {
     view: watch::Sender<View>,
     /// Held from reading the view, through the transaction, until the new view is published.
     writing: Mutex<()>,
+    /// Held while the heads move, and to keep them from moving.
+    moving: tokio::sync::Mutex<()>,
     /// Held while an event is made, so that each cites the one before.
     authoring: authoring::Authoring,
     /// Taken before that, and held while the event's plan is saved too. A restriction without a plan goes first.
@@ -200,9 +198,7 @@ pub struct Inner {
     old_redactions: Mutex<Option<old_redactions::OldRedactions>>,
     /// Held while those are asked for.
     listing_redactions: tokio::sync::Mutex<()>,
-    cited: Mutex<reach::Cited>,
     cited_levels: Mutex<fetching::CitedLevels>,
-    failed_proofs: Mutex<undone_kicks::FailedProofs>,
     policy_entries: Mutex<policy::PolicyEntries>,
     /// Held while a resident is asked which events the policy server has not approved.
     judging: tokio::sync::Mutex<()>,
@@ -228,17 +224,12 @@ struct View {
     updates: u64,
     /// How many of those went to another branch or over a gap.
     leaps: u64,
-    ban_holders: BanHolders,
     /// By witness, when it last found that our heads lacked nothing.
     heard: BTreeMap<ServerName, Time>,
     /// Our events that the witnesses may not have yet, ancestors first.
     outbox: Vec<Outgoing>,
     /// How many others of our events the heads do not lead to.
     owed: usize,
-    /// The version of the list of events that need a second look, unless that is known to need none now.
-    second_looks: Option<u64>,
-    /// No unmerged ban has been shown since then.
-    unmerged_ban_at: Time,
 }
 
 /// How this server stands in a room of which it is a member.
@@ -335,9 +326,14 @@ impl Members {
         }
         members.services.context.records.transact(|database| {
             members.all().iter().try_for_each(|member| {
-                member.tables.store_progress(database, &member.view.borrow().progress)?;
+                let mut view = member.view.borrow().clone();
+                migration::migrate(member, database, &mut view.progress)?;
                 entries::take_in_spare_copies(member, database)?;
-                redactions::move_earlier_rows(member, database)
+                redactions::move_earlier_rows(member, database)?;
+                moves::forget_lost_witnesses(member, database, &mut view)?;
+                member.tables.store_progress(database, &view.progress)?;
+                member.view.send_replace(view);
+                Ok(())
             })
         })?;
         Ok(members)
@@ -492,27 +488,10 @@ impl Members {
         self.by_room.read().values().cloned().collect()
     }
 
-    fn restored_view(
-        &self,
-        mut progress: Progress,
-        outbox: Vec<Outgoing>,
-        policy: &Policy,
-    ) -> View {
+    fn restored_view(&self, progress: Progress, outbox: Vec<Outgoing>, policy: &Policy) -> View {
         let signatures = progress.signatures();
         let age = self.services.witnesses.clocks().age(&signatures, policy.threshold(), now());
-        let ban_holders = progress.restore_ban_holders(policy);
-        View {
-            progress,
-            recency: Recency::restored(now().time, age),
-            updates: 0,
-            leaps: 0,
-            ban_holders,
-            heard: BTreeMap::new(),
-            outbox,
-            owed: 0,
-            second_looks: None,
-            unmerged_ban_at: now().time,
-        }
+        View::new(progress, Recency::restored(now().time, age), outbox)
     }
 
     /// A membership keeps the notaries that it began with, unless the operator has turned them off since.
@@ -541,18 +520,7 @@ impl Members {
 
 impl View {
     fn new(progress: Progress, recency: Recency, outbox: Vec<Outgoing>) -> Self {
-        Self {
-            progress,
-            recency,
-            updates: 0,
-            leaps: 0,
-            ban_holders: BanHolders::default(),
-            heard: BTreeMap::new(),
-            outbox,
-            owed: 0,
-            second_looks: None,
-            unmerged_ban_at: now().time,
-        }
+        Self { progress, recency, updates: 0, leaps: 0, heard: BTreeMap::new(), outbox, owed: 0 }
     }
 }
 
@@ -577,6 +545,7 @@ impl Member {
             ),
             view: watch::Sender::new(view),
             writing: Mutex::default(),
+            moving: tokio::sync::Mutex::default(),
             authoring: Default::default(),
             planning: tokio::sync::Mutex::default(),
             restricting: Turns::default(),
@@ -587,9 +556,7 @@ impl Member {
             doubted_joins: Mutex::default(),
             old_redactions: Mutex::default(),
             listing_redactions: tokio::sync::Mutex::default(),
-            cited: Mutex::default(),
             cited_levels: Mutex::default(),
-            failed_proofs: Mutex::default(),
             policy_entries: Mutex::default(),
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),
@@ -658,6 +625,7 @@ impl Member {
         while self.ending().is_some()
             || !self.status().read_only
             || !self.contacts.lock().lacks_witnesses
+            || self.waits_for_upgrades()
         {
             tokio::time::sleep(TIMERS.feed.member_stale).await;
         }
@@ -745,7 +713,12 @@ impl Member {
         let (stale, read_only) =
             (recency.is_stale(now, &TIMERS), recency.is_read_only(now, &TIMERS));
         let residents = contacts.residents.len();
+        let outdated = Vec::from_iter(contacts.outdated().map(ServerName::as_str)).join(", ");
+        let upgrade = format!(
+            "These servers run an earlier version, and serve this one again once they are upgraded: {outdated}."
+        );
         let warnings = [
+            (!removed && stale && !outdated.is_empty(), upgrade.as_str()),
             (removed, "This server is no longer in the room."),
             (
                 !removed && read_only,
@@ -771,7 +744,7 @@ impl Member {
             heard: heard.into_iter().map(|(name, at)| Heard::new(name, at)).collect(),
             read_only: read_only || removed,
             removed,
-            has_gap: view.progress.gaps.iter().any(Option::is_some),
+            has_gap: view.progress.has_gap(),
             unmerged: view.progress.unmerged,
             unconfirmed: view.outbox.len() + view.owed,
             residents,
@@ -793,13 +766,12 @@ impl Member {
                 biased;
                 () = member.until(is_over) => {}
                 () = following::follow_whenever_in_the_room(&member) => {}
-                () = gaps::keep_filling(&member, Part::Recent) => {}
-                () = gaps::keep_filling(&member, Part::Old) => {}
+                () = gaps::keep_filling(&member) => {}
+                () = pending::keep_settling(&member) => {}
                 () = blanks::keep_fetching(&member) => {}
                 () = owed::keep_watch(&member) => {}
                 () = parents::keep_confirming(&member) => {}
                 () = redacted_levels::keep_restoring(&member) => {}
-                () = second_look::keep_looking(&member) => {}
             }
         };
         self.spawn(taking_part);
@@ -810,9 +782,6 @@ impl Member {
     /// Wakes the tasks for which an earlier run or membership has left work.
     async fn resume_work(self) {
         let count = |member: &Inner, database: &mut Database, view: &mut View| {
-            if member.tables.count(database, progress::SECOND_LOOKS)? > 0 {
-                view.second_looks.get_or_insert(0);
-            }
             member.tables.count(database, OWED).map(|count| view.owed = count)
         };
         let _ = self.write(count).await;

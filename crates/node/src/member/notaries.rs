@@ -169,6 +169,8 @@ impl Member {
             let is_urgent = status.unconfirmed > 0
                 || user_asked_at.is_some_and(is_recent)
                 || self.contacts.lock().lacks_witnesses;
+            // Servers that have yet to be upgraded are no outage.
+            let is_read_only = is_read_only && !self.waits_for_upgrades();
             let sample = Sample { is_read_only, reaches_resident, is_urgent };
             // The feed may have come back during the question.
             if outage.observe(now().time, sample, &TIMERS) && self.status().read_only {

@@ -8,35 +8,39 @@
 //! | `member left over` | an event ID | an acknowledged event of ours that the heads may not lead to |
 //! | `member own copies` | an event ID | an event of ours that they lead to |
 //! | `member own order` | a number | the ID of such an event |
-//! | `member second looks` | an event ID | why it is to be judged again |
+//! | `member marks`, `member mark index` | | the [ledger](super::ledger) |
+//! | `member second looks` | an event ID | why it was to be judged again. Only formats 6 and 7 wrote it |
 //! | `member spare copies` | an event ID | that event, redacted and signed. Only format 6 wrote it |
 //! | `member forgotten` | the ID of an event that has left the timeline | |
 //! | `member forgotten order` | a slot | that event's time and ID |
 //! | `member own joins` | one of our users | the ID of its last join that has left the outbox |
 //! | `member transactions` | a hash of a transaction ID | when it was used, any refusal, and its event |
-//! | `member timeline` | a position | an event with its record and its signatures |
-//! | `member positions` | an event ID | its position, which outlasts an event that is merged late |
+//! | `member timeline` | a position | an event with its verdict and its signatures |
+//! | `member positions` | an event ID | its position |
 //! | `member redacted` | a target, and the server that it must be from | the position of its redaction. Only earlier versions wrote it |
-//! | `member anchors` | a position | the certificate of the frame that ended there |
+//! | `member anchors` | a position | the certificate of the move that ended there |
 //! | `member scrollbacks` | the name in a token | when it was given, and the links below that place |
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
+use std::sync::Arc;
 
 use roomstate_certificate::steps::Draft;
-use roomstate_certificate::{At, Checkpoint, Link, StatementSignature};
+use roomstate_certificate::{At, Checkpoint, Hash, Link, StatementSignature};
 use roomstate_event::{EventId, Pdu, RoomVersion, ServerName, base64};
+pub(super) use roomstate_protocol::feed::view::View as Moves;
 use roomstate_store::Database;
 pub(super) use roomstate_store::tables::member::*;
 use roomstate_store::tables::{self, Scope, TAG_BYTES, Table};
 use serde::{Deserialize, Serialize};
 
-use super::Beginning;
 use super::discretion::Discretion;
-use super::ending::Ending;
+use super::ending::{Ending, shared};
 use super::extent::{Cursor, Extent};
+use super::migration::Earlier;
 use super::outgoing::{self, Outgoing};
 use super::own_tips::OwnTips;
+use super::{Beginning, MemberError};
 
 /// A cursor stays good for this many restarts.
 const MAX_EPOCHS: usize = 64;
@@ -71,8 +75,9 @@ pub(super) struct Progress {
     pub earlier_epochs: Vec<(u32, u64)>,
     /// The `origin_server_ts` of the join.
     pub joined_ms: i64,
-    /// By [`Part`].
-    pub gaps: [Option<Gap>; 2],
+    /// The earlier heads, the gaps and the pending events. After a removal its heads are beyond those above.
+    #[serde(default, with = "shared")]
+    pub moves: Arc<Moves>,
     pub residents: Vec<ServerName>,
     /// If the witnesses are the room's notaries, their appointments as of the join.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -87,7 +92,7 @@ pub(super) struct Progress {
     /// one, nothing about a policy server is looked up.
     #[serde(default)]
     pub has_policy: Option<bool>,
-    /// How often a gap has opened, and how often it had when the state was last proven to lack such an entry.
+    /// How often a move has left events out, and how often one had when the state was last proven to lack such an entry.
     #[serde(default)]
     pub gaps_opened: u64,
     #[serde(default)]
@@ -106,48 +111,11 @@ pub(super) struct Progress {
     /// Whether the witnesses have yet to confirm the heads since that loss.
     #[serde(default)]
     pub is_restored: bool,
-    /// By their users, the bans that have been shown and that the heads do not lead to.
-    #[serde(default)]
-    pub unmerged_bans: BTreeMap<String, EventId>,
     /// The event in the outbox from which on no witness has said that it has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_unsaved: Option<EventId>,
-    /// Whether each restriction in the timeline has been listed for a second look. Format 5 listed none.
-    #[serde(default)]
-    pub has_listed_restrictions: bool,
-}
-
-/// Events that the heads lead to, and that the timeline may lack.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Gap {
-    /// The newest of them, with their seals.
-    pub from: Checkpoint,
-    /// The heads from before the gap. Their ancestors are not wanted.
-    pub held: Vec<EventId>,
-    /// How many new events its pages have brought.
-    pub fetched: usize,
-    /// About where the timeline ended when `held` were the heads. It orders the gaps.
-    #[serde(default)]
-    pub opened_at: u64,
-}
-
-/// The two parts of what a timeline lacks.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Part {
-    /// What has happened since this server joined. Its users are waiting for that.
-    Recent,
-    /// The events that only events from before the join lead to, such as most of a heal's backlog.
-    /// Senders choose their own times, so these are fetched too, but slowly.
-    Old,
-}
-
-impl Part {
-    pub fn other(self) -> Self {
-        match self {
-            Self::Recent => Self::Old,
-            Self::Old => Self::Recent,
-        }
-    }
+    #[serde(flatten)]
+    pub earlier: Earlier,
 }
 
 /// The keys of one room's rows.
@@ -169,7 +137,7 @@ impl Progress {
             ban_heads: ids_of(parents),
             timeline: Extent::new(),
             joined_ms: join.origin_server_ts(),
-            gaps: Default::default(),
+            moves: Arc::new(Moves::new(At::heads(ids_of(parents)).events().into())),
             residents: [sender].into_iter().chain(residents).cloned().collect(),
             notary_appointments: beginning.notary_appointments.clone(),
             ending: None,
@@ -183,9 +151,8 @@ impl Progress {
             own: OwnTips::default(),
             last_loss: None,
             is_restored: false,
-            unmerged_bans: BTreeMap::new(),
             first_unsaved: None,
-            has_listed_restrictions: true,
+            earlier: Earlier::default(),
             discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
@@ -211,6 +178,18 @@ impl Progress {
         At::heads(self.head_ids())
     }
 
+    pub fn parsed_state_hash(&self) -> Result<Hash, MemberError> {
+        self.state_hash.parse().map_err(MemberError::unanswered)
+    }
+
+    /// The heads after which the newest state is that this server may read, and the hash of that state.
+    pub fn last_state(&self) -> Option<(At, Hash)> {
+        match &self.last_readable {
+            Some((last, state_hash)) => Some((At::heads(last.clone()), state_hash.parse().ok()?)),
+            None => Some((self.at(), self.parsed_state_hash().ok()?)),
+        }
+    }
+
     /// The witnesses' signatures in the certificate of the heads.
     pub fn signatures(&self) -> Vec<StatementSignature> {
         let bytes = self.certificate.as_deref().and_then(base64::decode).unwrap_or_default();
@@ -225,16 +204,10 @@ impl Progress {
 
     /// A quiet room brings a fresher certificate for the same heads, which is not worth an fsync.
     pub fn differs_on_disk_from(&self, other: &Self) -> bool {
-        (&self.heads, self.timeline, &self.gaps, &self.ending, self.certificate.is_some())
-            != (
-                &other.heads,
-                other.timeline,
-                &other.gaps,
-                &other.ending,
-                other.certificate.is_some(),
-            )
+        (&self.heads, self.timeline, &self.ending, self.certificate.is_some())
+            != (&other.heads, other.timeline, &other.ending, other.certificate.is_some())
+            || !Arc::ptr_eq(&self.moves, &other.moves)
             || self.own != other.own
-            || self.has_listed_restrictions != other.has_listed_restrictions
             || self.first_unsaved != other.first_unsaved
             || (self.last_loss, self.is_restored) != (other.last_loss, other.is_restored)
             || self.outdates_state_files != other.outdates_state_files
@@ -349,7 +322,7 @@ pub(super) fn recover_from_damage(database: &mut Database) -> io::Result<()> {
         whole.push(Tables::of(&create).0);
     }
     // A redaction could not find an event whose position is gone, and would leave its content there.
-    for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS] {
+    for table in [TIMELINE, POSITIONS, REDACTED, ANCHORS, MARKS, MARK_INDEX] {
         delete_where(database, table, |_, _| true)?;
     }
     // The witnesses are to list all transactions again.
@@ -406,11 +379,11 @@ mod tests {
     impl Progress {
         /// A member that stands at one head, and has had five events.
         pub fn at_head(id: EventId) -> Self {
-            let seals = vec![Link { id, seal: roomstate_certificate::Hash([0; 32]) }];
+            let seals = vec![Link { id, seal: Hash([0; 32]) }];
             let stored = serde_json::json!({
                 "join": id, "heads": Checkpoint { create: id, seals },
                 "state_hash": "", "entries": 0, "depth": 0, "timeline": {"epoch": 0, "first": 0, "next": 5},
-                "joined_ms": 0, "gaps": [null, null], "residents": [],
+                "joined_ms": 0, "residents": [],
             });
             serde_json::from_value(stored).unwrap()
         }

@@ -9,7 +9,6 @@ use roomstate_room::is_kept_whole;
 use tokio::time::timeout;
 
 use super::entries::{Entry, entry_at, entry_of};
-use super::progress::Part;
 use super::timeline::as_clients_see_it;
 use super::{Cursor, Ending, Member, MemberError, TIMERS, View};
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
@@ -59,7 +58,7 @@ impl View {
             positions: progress.timeline.first..progress.timeline.next,
             entries: progress.entries,
             pending_join: is_pending.then_some(progress.join),
-            has_gap: progress.gaps[Part::Recent as usize].is_some(),
+            has_gap: progress.lacks_recent_events(),
             heads,
             state_hash,
         })
@@ -184,6 +183,6 @@ fn stored(position: u64, entry: Entry) -> StoredEvent {
         position,
         is_backfilled: entry.is_backfilled,
         is_repeat: entry.is_repeat,
-        event: as_clients_see_it(entry).into(),
+        event: as_clients_see_it(entry),
     }
 }

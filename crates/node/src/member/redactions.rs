@@ -1,10 +1,10 @@
 //! The redactions that a member obeys. Each erases its target, whenever and from whomever that
 //! comes.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 
-use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::JudgedEvent;
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::Reach;
 use roomstate_store::Database;
@@ -15,10 +15,6 @@ use super::{Cursor, Inner, Member, MemberError};
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
 
 const TIMELINE_STEP: u64 = 1000;
-
-/// How far each redaction of a frame reaches. One that is not named reaches nobody, and one without a reach
-/// awaits the witnesses.
-pub(super) type Reaches = HashMap<EventId, Option<Reach>>;
 
 impl Member {
     /// Whether a redaction that it has obeyed covers an event. It blocks.
@@ -106,12 +102,7 @@ pub(super) fn obey(
     redaction: &Pdu,
     reach: Reach,
 ) -> io::Result<bool> {
-    let Some(target) = redaction.redacts() else { return Ok(false) };
-    let origin = match reach {
-        Reach::Nobody => return Ok(false),
-        Reach::OwnServer => redaction.origin(),
-        Reach::Anybody => ANY_ORIGIN,
-    };
+    let Some((target, origin)) = aim(redaction, reach) else { return Ok(false) };
     member_erasures::note(database, redaction, &target, origin)?;
     super::own_copies::erase_if_covered(member, database, &target)?;
     if let Some((position, mut entry)) = entry_of(member, database, &target)?
@@ -122,6 +113,26 @@ pub(super) fn obey(
     // A target that has left the timeline may still be on the disk.
     member.erased.notify_one();
     Ok(true)
+}
+
+/// Whether obeying a redaction would erase nothing new.
+pub(super) fn has_obeyed(
+    database: &mut Database,
+    redaction: &Pdu,
+    reach: Reach,
+) -> io::Result<bool> {
+    let Some((target, origin)) = aim(redaction, reach) else { return Ok(true) };
+    member_erasures::is_noted(database, redaction.room_id(), &target, origin)
+}
+
+/// A redaction's target, and the server that this must be from.
+fn aim(redaction: &Pdu, reach: Reach) -> Option<(EventId, &str)> {
+    let origin = match reach {
+        Reach::Nobody => return None,
+        Reach::OwnServer => redaction.origin(),
+        Reach::Anybody => ANY_ORIGIN,
+    };
+    Some((redaction.redacts()?, origin))
 }
 
 /// Moves the rows of an earlier version, which name a redaction by its position in the timeline.
@@ -147,7 +158,7 @@ pub(super) fn move_earlier_rows(member: &Inner, database: &mut Database) -> io::
 /// Drops an event's content if an obeyed redaction covers it, and says whether one does.
 pub(super) fn erase_if_covered(
     database: &mut Database,
-    SealedEvent { pdu, .. }: &mut SealedEvent,
+    JudgedEvent { pdu, .. }: &mut JudgedEvent,
 ) -> io::Result<bool> {
     let is_covered = member_erasures::cover(database, pdu)?;
     if is_covered {

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::io;
 
 use roomstate_certificate::chunk::Range;
-use roomstate_certificate::frame::{self, Frame};
-use roomstate_certificate::{At, Claim, Hash, Link};
+use roomstate_certificate::marks::MAX_LISTED;
+use roomstate_certificate::{At, Claim, Hash};
 use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_protocol::Backoff;
+use roomstate_protocol::feed::Attempt;
+use roomstate_protocol::feed::updates::EventsRequest;
 use roomstate_protocol::feed::wire::{Place, PlaceRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::SERVER_ACL;
@@ -16,10 +18,10 @@ use tokio::time::sleep;
 
 use super::ending::Ending;
 use super::entries::entry_of;
-use super::paging::Wanted;
 use super::progress::ids_of;
-use super::redactions::Reaches;
-use super::{Inner, Member, MemberError, TIMERS, View, gaps, timeline};
+use super::residents::Miss;
+use super::updates::Marked;
+use super::{Inner, Member, MemberError, TIMERS, View, moves};
 use crate::rooms::membership_of;
 
 /// How often the page with the removal is asked for, before the membership ends without it.
@@ -29,9 +31,10 @@ const ASKED_AFTER_LEAVE: u32 = 6;
 
 /// The newest page of what a removed server may read.
 struct LastPage {
-    heads: Vec<Link>,
+    heads: Vec<EventId>,
     state_hash: Hash,
-    frame: Frame,
+    /// Those and their ancestors that are new to the member, the newest first. They have no marks.
+    events: Vec<Pdu>,
     /// Whether its heads lead to all that any witness has named.
     covers_all: bool,
 }
@@ -45,7 +48,7 @@ impl Member {
 }
 
 /// Ends a membership, after fetching the event that removed this server. Each witness has said which
-/// that is. What lies before it is a gap like any other.
+/// that is. The member makes a last move, to its own heads together with that event, and takes only the marks.
 pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<EventId>>) {
     tracing::warn!(
         room = member.room_id().as_str(),
@@ -54,7 +57,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
     last_readable.sort_unstable();
     last_readable.dedup();
-    let mut page = best_last_page(member, &last_readable).await;
+    let page = best_last_page(member, &last_readable).await;
     // Once the witnesses are back in reach, the feed's silence has them asked again.
     if page.is_none() && !last_readable.is_empty() && member.has_place().await.is_err() {
         return;
@@ -63,9 +66,9 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         Some(page) => remover(member, page).await,
         None => None,
     };
-    let reaches = match &mut page {
-        Some(page) => judge_or_leave_to_gap(member, page).await,
-        None => Reaches::new(),
+    let last_move = match &page {
+        Some(page) => Some(Box::pin(last_move(member, &page.heads)).await),
+        None => None,
     };
     // Another of our users may have joined since the witnesses answered.
     let _no_more_events = member.authoring.lock().await;
@@ -82,46 +85,35 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         }
         view.progress.ending = Some(Ending::Removed(removed_by));
         view.progress.outdates_state_files = true;
-        let Some(LastPage { heads, state_hash, frame, .. }) = page else {
-            let had_gaps = std::mem::take(&mut view.progress.gaps).iter().any(Option::is_some);
-            let lacks_events = had_gaps || !last_readable.is_empty();
-            return if lacks_events {
-                gaps::leave_unfilled(member, database, view)
-            } else {
-                Ok(())
+        let Some((LastPage { heads, state_hash, .. }, (tips, marked))) = page.zip(last_move) else {
+            moves::give_up_all(member, database, view)?;
+            return match last_readable.is_empty() {
+                true => Ok(()),
+                false => moves::leave_unfilled(member, database, view),
             };
         };
-        let held = view.progress.head_ids();
-        let mut lacking = timeline::append(
-            member,
-            database,
-            view,
-            (frame.events, &reaches),
-            timeline::Arrival::LastPage,
-        )?;
-        lacking.extend(timeline::unknown_among(member, database, heads.iter().copied())?);
-        lacking.retain(|link| !held.contains(&link.id));
-        view.progress.widen_gaps(lacking, &BTreeSet::new(), &held);
-        view.progress.last_readable = Some((ids_of(&heads), state_hash.to_string()));
-        Ok(())
+        view.progress.last_readable = Some((heads, state_hash.to_string()));
+        view.progress.gaps_opened += 1;
+        moves::change(member, database, view, |moves, marks| moves.move_by_gap(marks, tips))?;
+        marked.iter().try_for_each(|it| moves::take_page(member, database, view, it).map(drop))
     };
     let _ = member.write(end).await;
 }
 
 /// The sender of the newest event that may have removed this server. Where a merge has decided, that
 /// need not be the page's last event. Nor does the page have the heads that the member holds already.
-async fn remover(member: &Member, LastPage { heads, frame, .. }: &LastPage) -> Option<String> {
-    let (own_name, ids) = (member.services.client.signing_key().server(), ids_of(heads));
+async fn remover(member: &Member, LastPage { heads, events, .. }: &LastPage) -> Option<String> {
+    let (own_name, ids) = (member.services.client.signing_key().server(), heads.clone());
     let read_held = move |member: &Inner, database: &mut Database, _: &_| {
         ids.iter().map(|id| entry_of(member, database, id)).collect()
     };
     let held: Vec<_> = member.read(read_held).await.unwrap_or_default();
     let is_removal = |pdu: &&Pdu| match membership_of(pdu).as_deref() {
         Some("leave" | "ban") => pdu.state_key().and_then(server_of) == Some(own_name),
-        _ => pdu.event_type() == SERVER_ACL && heads.iter().any(|it| it.id == pdu.id()),
+        _ => pdu.event_type() == SERVER_ACL && heads.contains(&pdu.id()),
     };
-    let events = held.iter().flatten().map(|(_, entry)| &entry.event).chain(&frame.events);
-    events.map(|event| &event.pdu).rfind(is_removal).map(|pdu| pdu.sender().into())
+    let held = held.iter().flatten().map(|(_, entry)| &entry.event.pdu);
+    events.iter().chain(held).find(is_removal).map(|pdu| pdu.sender().into())
 }
 
 /// Waits until the witnesses find this server in the room again, and then takes part again. A removal
@@ -183,12 +175,9 @@ async fn has_lost_last_state(member: &Member) -> Result<bool, MemberError> {
 }
 
 fn give_up_last_state(member: &Inner, database: &mut Database, view: &mut View) -> io::Result<()> {
-    if view.progress.last_readable.take().is_none() {
-        return Ok(());
-    }
-    match std::mem::take(&mut view.progress.gaps).iter().any(Option::is_some) {
-        true => gaps::leave_unfilled(member, database, view),
-        false => Ok(()),
+    match view.progress.last_readable.take() {
+        Some(_) => moves::give_up_all(member, database, view),
+        None => Ok(()),
     }
 }
 
@@ -208,11 +197,11 @@ async fn best_last_page(member: &Member, last_readable: &[Vec<EventId>]) -> Opti
         }
         sleep(TIMERS.feed.member_gap).await;
     }
-    let heads = pages.iter().flat_map(|it| ids_of(&it.heads)).collect();
+    let heads = pages.iter().flat_map(|it| it.heads.clone()).collect();
     let all = if pages.len() > 1 { last_page(member, heads).await } else { pages.pop() };
     match all {
         Some(page) => Some(LastPage { covers_all: untried.is_empty(), ..page }),
-        None => pages.into_iter().max_by_key(|it| it.frame.events.len()),
+        None => pages.into_iter().max_by_key(|it| it.events.len()),
     }
 }
 
@@ -227,16 +216,23 @@ async fn last_page(member: &Member, mut named: BTreeSet<EventId>) -> Option<Last
     let at = &At::heads(named);
     let anchor = member.ask_witnesses(at).await.ok()?;
     let Claim::Resolution { parents, roots } = anchor.claim else { return None };
-    let (held, state_hash) = (&member.view.borrow().progress.head_ids(), roots.state);
-    let wanted = Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash };
-    let frame =
-        member.ask_residents(&[], |it| member.gap_page_from(it, &wanted)).await.ok()?.1.frame;
-    Some(LastPage { heads: parents, state_hash, frame, covers_all: false })
+    let (heads, held) = (ids_of(&parents), member.heads());
+    // A resident gives a removed server no later event.
+    let is_readable = member.fetch_copies(&heads).await.is_ok();
+    let request = &EventsRequest::Ancestors { from: heads.clone(), held, limit: MAX_LISTED };
+    let ask = async |resident| Ok::<_, Miss>(member.events_from(resident, request).await?.0);
+    let events = member.ask_residents(&[], ask).await.ok().filter(|_| is_readable)?.1;
+    let events = events.into_iter().map(|it| it.0).collect();
+    Some(LastPage { heads, state_hash: roots.state, events, covers_all: false })
 }
 
-/// In a partition, the witnesses that know of the removal may lack our heads. The page then comes
-/// again as part of the gap.
-async fn judge_or_leave_to_gap(member: &Member, page: &mut LastPage) -> Reaches {
-    let judged = member.judge_last_page(&ids_of(&page.heads), &mut page.frame).await;
-    judged.inspect_err(|_| page.frame.events.clear()).unwrap_or_default()
+/// The member's heads together with the `last` events, and the first page of the way there. The removal may be on a
+/// branch that lacks a ban which the member has seen. In a partition its witnesses may lack that, and all is left to the gap.
+async fn last_move(member: &Member, last: &[EventId]) -> (Vec<EventId>, Option<Marked>) {
+    let base = member.view.borrow().progress.moves.heads().to_vec();
+    let Ok(tips) = member.tips_of(&base, last).await else {
+        return (BTreeSet::from_iter([&base, last].concat()).into_iter().collect(), None);
+    };
+    let page = member.page((&base, &tips), None, Attempt { turn: 0, is_appeal: true }).await;
+    (tips, page.ok().map(|it| it.0))
 }

@@ -1,6 +1,6 @@
 //! Asking residents, none of which is trusted or sure to answer.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::{At, Hash, Invalid};
 use roomstate_event::codec::Reader;
 use roomstate_event::{EventId, Pdu, ServerName};
-use roomstate_federation::{Lane, Request, now};
+use roomstate_federation::{ClientError, Lane, Request, now};
 use roomstate_protocol::Time;
 use roomstate_protocol::feed::wire::ChunksRequest;
 use serde::Serialize;
@@ -49,14 +49,12 @@ pub(super) struct Contacts {
     pub user_asked_at: Option<Time>,
     /// Whether two notaries have answered a question differently, since this was last looked at.
     pub have_notaries_differed: bool,
-    /// Up to when a feed has surely brought the unmerged events, in milliseconds since 1970.
-    pub fed_until_ms: Option<i64>,
     /// Whether a feeder has said, since the last update, that too few of our witnesses are in the room.
     pub lacks_witnesses: bool,
     /// Whether a feeder has asked for its feed to be closed when the room is quiet.
     pub is_asked_to_rest: bool,
-    /// Whether the next feed should be signed by witnesses that are known to hold our bans.
-    pub needs_ban_holders: bool,
+    /// The residents and witnesses that do not know checked moves, each with when it last said so.
+    outdated: BTreeMap<ServerName, Time>,
     /// Rung when no resident has answered a removed member.
     pub unanswered: Arc<Notify>,
     /// Feeders, each with a witness whose signature it has sent and we could not use, newest first.
@@ -119,14 +117,29 @@ impl Contacts {
         names
     }
 
-    /// Whom to ask for the events that a feed has left out, which the feeder may have done on
-    /// purpose. The helper is spared too. It is at first the contact of the join, and a popular
-    /// contact would otherwise serve a heal's backlog to a third of the room.
-    pub fn for_a_gap(&self) -> Vec<ServerName> {
-        let last = Vec::from_iter(self.helper.iter().chain(&self.feeder).cloned());
-        let mut names = self.in_order(&last);
-        names.sort_by_key(|name| Some(name) == self.feeder.as_ref());
+    /// Whom to ask for marks. The feeder has resolved the heads, and its other members want the same.
+    pub fn feeder_first(&self) -> Vec<ServerName> {
+        let mut names = self.in_order(self.helper.as_slice());
+        names.sort_by_key(|name| Some(name) != self.proven_feeder.as_ref());
         names
+    }
+
+    /// Notes whether a server has answered as one does that does not know checked moves.
+    pub fn note_version<T>(&mut self, server: &ServerName, answer: &Result<T, ClientError>) {
+        self.outdated.retain(|_, at| now().since(*at) < 2 * TIMERS.feed.member_clocks);
+        match answer {
+            Err(ClientError::Refused(it)) if it.errcode == "M_UNRECOGNIZED" => {
+                self.outdated.insert(server.clone(), now().time);
+            }
+            Ok(_) | Err(ClientError::Refused(_)) => _ = self.outdated.remove(server),
+            Err(_) => {}
+        }
+    }
+
+    /// The servers that have lately done so.
+    pub fn outdated(&self) -> impl Iterator<Item = &ServerName> {
+        let is_recent = |at: Time| now().since(at) < 2 * TIMERS.feed.member_clocks;
+        self.outdated.iter().filter(move |it| is_recent(*it.1)).map(|it| it.0)
     }
 }
 

@@ -3,7 +3,7 @@
 //! It knows less than this server has told its users. Its state may be of the day that it joined, and its
 //! stored events may have been redacted since. So it shows nothing until its witnesses have confirmed it.
 
-use super::{Inner, Member, Members, View, gaps};
+use super::{Inner, Member, Members, View, moves};
 use crate::rooms::Context;
 
 impl Member {
@@ -63,8 +63,8 @@ pub(super) async fn outlive_loss(member: Member) {
             let is_due = view.progress.last_loss == doubted
                 && std::mem::take(&mut view.progress.is_restored);
             // A gap may have redactions that this server has acknowledged, and may stay open for long.
-            match is_due && view.progress.gaps.iter().any(Option::is_some) {
-                true => gaps::leave_unfilled(member, database, view),
+            match is_due && view.progress.has_gap() {
+                true => moves::leave_unfilled(member, database, view),
                 false => Ok(()),
             }
         };

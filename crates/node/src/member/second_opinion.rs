@@ -155,8 +155,7 @@ impl Member {
         let user: Option<String> = request.send().await?.json().await?;
         let entries = async {
             let key = ("m.room.member".into(), user.filter(|it| server_of(it) == Some(server))?);
-            let (by, acl) = (key.1.clone(), (SERVER_ACL.into(), String::new()));
-            (!self.view.borrow().progress.unmerged_bans.contains_key(&by)).then_some(())?;
+            let acl = (SERVER_ACL.into(), String::new());
             self.proven_entries(at, state_hash?, &[key, acl]).await.ok()
         };
         let entries = entries.await.unwrap_or_default();

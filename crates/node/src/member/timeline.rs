@@ -1,24 +1,26 @@
 //! The newest events that a member has received, in the order in which they came.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::io;
 
-use roomstate_certificate::Link;
-use roomstate_certificate::frame::SealedEvent;
-use roomstate_event::{EventId, server_of};
+use roomstate_certificate::JudgedEvent;
+use roomstate_certificate::marks::Judgement;
+use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_federation::now_ms;
+use roomstate_protocol::feed::view::Entry as Marked;
 use roomstate_store::Database;
 
 use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent};
-use super::progress::{ANCHORS, POSITIONS, Progress, SECOND_LOOKS, TIMELINE};
-use super::redactions::Reaches;
-use super::{Inner, Member, MemberError, View, forgotten, redactions, suspects, transactions};
+use super::ledger::{self, Change, Changes};
+use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE};
+use super::updates::Copies;
+use super::{Inner, Member, MemberError, View, forgotten, reach, redactions, transactions};
 use crate::policy_server::is_policy_entry;
 
 /// Some events of the timeline.
 pub struct TimelinePage {
-    pub events: Vec<SealedEvent>,
+    pub events: Vec<JudgedEvent>,
     pub next: Cursor,
     /// Whether events between the cursor that was given and these are missing.
     pub is_limited: bool,
@@ -47,7 +49,7 @@ impl Member {
                 events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-            let has_gap = view.progress.gaps.iter().any(Option::is_some);
+            let has_gap = view.progress.has_gap();
             Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited, has_gap })
         })
         .await
@@ -68,214 +70,180 @@ impl Member {
 }
 
 /// An event comes a second time only for its content, which a redaction may have erased since.
-pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> SealedEvent {
-    SealedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
+pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> JudgedEvent {
+    JudgedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
 }
 
-/// How some events have come.
+/// How some marks have come.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Arrival<'a> {
     /// In the feed, under this certificate.
-    Frame(&'a [u8]),
-    /// With this server's removal.
-    LastPage,
-    /// In a page for a gap.
-    Gap,
+    Move(&'a [u8]),
+    /// In a page, or for pending events. Newer events may lie in the timeline already.
+    Late,
 }
 
-/// Appends those of the proven `events` that are new, and carries out the redactions among them.
-/// Returns the `prev_events` of the new ones that the timeline does not have.
-pub(super) fn append(
+/// Stores the ledger's changes, and makes the timeline agree with them.
+pub(super) fn follow_marks(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    (events, reaches): (Vec<SealedEvent>, &Reaches),
+    (changes, copies): (&Changes, &Copies),
     arrival: Arrival,
-) -> io::Result<BTreeSet<Link>> {
-    let (mut new, mut merged, mut repeats) = (Vec::new(), Vec::new(), HashSet::new());
-    for event in events {
-        match Row::of(member, database, &event.pdu.id())? {
-            None if forgotten::contains(member, database, &event.pdu.id())? => {}
-            None => {
-                let is_shown =
-                    event.is_shown && !has_left_early(member, database, &event.pdu.id())?;
-                new.push(SealedEvent { is_shown, ..event });
-            }
-            Some(row) if row.is_unmerged() => merged.push((row, event)),
-            // A resident had blanked it. Clients get it again.
-            Some(row) if row.is_blank() && event.pdu.is_whole() => {
-                let Some(old) = row.decode(member) else { continue };
-                repeats.insert(event.pdu.id());
-                new.push(SealedEvent { is_shown: old.event.is_shown, ..event });
-            }
-            Some(_) => {}
+) -> io::Result<()> {
+    let (mut new, mut merged) = (Vec::new(), Vec::new());
+    for id in ancestors_first(changes, copies) {
+        let change @ Change { before, after } = changes.entries[&id];
+        let row = if before.is_stored { Row::of(member, database, &id)? } else { None };
+        let has_left = before.is_stored && row.is_none();
+        if before != after && !has_left {
+            ledger::save(member, database, &id, after)?;
         }
-    }
-    let (mut ids, mut cited) = (HashSet::new(), BTreeSet::<Link>::new());
-    for event in new.iter().chain(merged.iter().map(|(_, event)| event)) {
-        ids.insert(event.pdu.id());
-        cited.extend(&event.record.prev);
-        note_own_membership(member, event);
-    }
-    cited.retain(|link| !ids.contains(&link.id));
-    view.progress.unmerged_bans.retain(|_, ban| !ids.contains(ban));
-    let is_brought = |id: &EventId| ids.contains(id) || cited.iter().any(|it| it.id == *id);
-    if view.beyond_heads().any(|it| is_brought(&it.id())) {
-        match arrival {
-            Arrival::Frame(_) => view.confirm(member, database, is_brought)?,
-            // A page may be of a branch that the heads have left, so the witnesses are asked.
-            Arrival::Gap if view.progress.ending.is_none() => view.leaps += 1,
-            Arrival::Gap | Arrival::LastPage => {
-                view.confirm(member, database, is_brought)?;
-                view.progress.own.note_jump();
-            }
+        if after.is_merged() && !before.is_merged() {
+            copies.get(&id).inspect(|it| note_own_membership(member, it, after));
         }
-    }
-    let extent = &mut view.progress.timeline;
-    let may_repeat = |it: &SealedEvent| Some(it.pdu.origin_server_ts()) <= extent.unknown_until_ms;
-    if arrival == Arrival::Gap && new.iter().any(may_repeat) {
-        extent.skip();
+        let entry = match row {
+            Some(row) => {
+                merged.extend((row.is_unmerged() && after.is_merged()).then_some(id));
+                revise(member, database, view, (row, change), (id, copies))?
+            }
+            None if after.is_stored && !has_left => {
+                first_entry(&view.progress, (id, after), copies, arrival)
+            }
+            None => None,
+        };
+        new.extend(entry.map(|it| (it, after)));
     }
 
-    let anchor = (view.progress.timeline.next + new.len() as u64).saturating_sub(1);
-    if let Arrival::Frame(certificate) = arrival
+    let extent = &mut view.progress.timeline;
+    let may_repeat = |it: &Entry| Some(it.event.pdu.origin_server_ts()) <= extent.unknown_until_ms;
+    if arrival == Arrival::Late && new.iter().any(|(it, _)| !it.is_repeat && may_repeat(it)) {
+        extent.skip();
+    }
+    let anchor = (extent.next + new.len() as u64).saturating_sub(1);
+    if let Arrival::Move(certificate) = arrival
         && !new.is_empty()
     {
         database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
     }
-    merged.into_iter().try_for_each(|(row, _)| row.mark_merged(member, database, anchor))?;
-    let entry = |event: SealedEvent| {
-        let is_repeat = repeats.contains(&event.pdu.id());
-        let is_backfilled = arrival == Arrival::Gap && !is_repeat;
-        Entry { event, anchor, is_redacted: false, is_unmerged: false, is_repeat, is_backfilled }
-    };
-    push(member, database, view, new.into_iter().map(entry), reaches)?;
-    unknown_among(member, database, cited)
-}
-
-/// A frame's events, but for those that may be history from before the join or the timeline's start, which
-/// a feeder can prove as well as news. If the heads need them, they come in a gap, where the witnesses are asked.
-pub(super) fn without_possible_replays(
-    member: &Inner,
-    database: &mut Database,
-    View { progress, .. }: &View,
-    events: Vec<SealedEvent>,
-) -> io::Result<Vec<SealedEvent>> {
-    let (mut kept, mut ids) = (Vec::new(), HashSet::<EventId>::from_iter(progress.head_ids()));
-    for event in events {
-        let parents = event.pdu.prev_events();
-        let mut is_recent = event.pdu.origin_server_ts() >= progress.joined_ms;
-        for parent in parents {
-            is_recent = is_recent || position_of(member, database, parent)?.is_some();
-        }
-        if is_recent && !progress.timeline.may_have_forgotten(&event.pdu)
-            || parents.iter().any(|parent| ids.contains(parent))
-        {
-            ids.insert(event.pdu.id());
-            kept.push(event);
+    for id in merged {
+        if let Some(row) = Row::of(member, database, &id)? {
+            row.mark_merged(member, database, anchor)?;
         }
     }
-    Ok(kept)
-}
-
-/// Appends those that are new of some proven events that the heads do not lead to.
-pub(super) fn append_unmerged(
-    member: &Inner,
-    database: &mut Database,
-    view: &mut View,
-    events: Vec<SealedEvent>,
-    reaches: &Reaches,
-) -> io::Result<()> {
-    let (anchor, mut new) = (view.progress.timeline.next, Vec::new());
-    for event in events {
-        if !view.progress.timeline.may_have_forgotten(&event.pdu)
-            && !has_had(member, database, &event.pdu.id())?
-        {
-            new.push(Entry {
-                event,
-                anchor,
-                is_redacted: false,
-                is_unmerged: true,
-                is_repeat: false,
-                is_backfilled: false,
-            });
-        }
-    }
-    push(member, database, view, new, reaches)
-}
-
-/// Appends a second time those of some whole events that the timeline has only without content.
-pub(super) fn repeat_with_content(
-    member: &Inner,
-    database: &mut Database,
-    view: &mut View,
-    events: Vec<SealedEvent>,
-    reaches: &Reaches,
-) -> io::Result<()> {
-    for event in events {
-        let row = Row::of(member, database, &event.pdu.id())?.filter(Row::is_blank);
-        let Some(old) = row.and_then(|row| row.decode(member)) else { continue };
-        let anchor = view.progress.timeline.next;
-        push(member, database, view, [Entry { event, anchor, is_repeat: true, ..old }], reaches)?;
-    }
-    Ok(())
-}
-
-pub(super) fn push(
-    member: &Inner,
-    database: &mut Database,
-    view: &mut View,
-    entries: impl IntoIterator<Item = Entry>,
-    reaches: &Reaches,
-) -> io::Result<()> {
-    for mut entry in entries {
-        suspects::note(member, database, view, &mut entry.event, reaches)?;
-        let Progress { timeline: extent, discretion, has_erased, has_policy, .. } =
-            &mut view.progress;
-        discretion.note(&entry.event);
-        let SealedEvent { pdu, record, .. } = &entry.event;
-        *has_policy.get_or_insert(false) |= record.accepted && is_policy_entry(pdu);
-        transactions::note_returned(member, database, &entry.event)?;
-        if let Some(&Some(reach)) = reaches.get(&pdu.id()).filter(|_| member.may_obey(&entry.event))
-        {
-            *has_erased |= redactions::obey(member, database, &entry.event.pdu, reach)?;
-        }
-        entry.is_redacted = redactions::erase_if_covered(database, &mut entry.event)?;
-        let key = member.tables.key(entry.event.pdu.id().as_bytes());
-        database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
-        store(member, database, extent.next, &entry)?;
-        extent.next += 1;
+    for (entry, marked) in new {
+        push(member, database, &mut view.progress, (Entry { anchor, ..entry }, marked), copies)?;
     }
     let keep = member.services.context.settings.limits.timeline_events;
     prune(member, database, &mut view.progress.timeline, keep)
 }
 
-/// Those of `links` whose events the timeline has not had, or only as unmerged ones.
-pub(super) fn unknown_among(
+/// The events of the changes. Whoever has sent the copies has chosen their order, which is kept where it can be.
+fn ancestors_first(changes: &Changes, copies: &Copies) -> Vec<EventId> {
+    let (mut ordered, mut seen) = (Vec::new(), HashSet::new());
+    let all = copies.events.iter().map(Pdu::id).chain(changes.entries.keys().copied());
+    let mut stack = Vec::from_iter(all.rev().map(|id| (id, false)));
+    while let Some((id, has_parents_before)) = stack.pop() {
+        if has_parents_before {
+            ordered.push(id);
+        } else if changes.entries.contains_key(&id) && seen.insert(id) {
+            stack.push((id, true));
+            stack.extend(
+                copies.get(&id).into_iter().flat_map(Pdu::prev_events).map(|it| (*it, false)),
+            );
+        }
+    }
+    ordered
+}
+
+fn first_entry(
+    progress: &Progress,
+    (id, marked): (EventId, Marked),
+    copies: &Copies,
+    arrival: Arrival,
+) -> Option<Entry> {
+    let (copy, mark) = (copies.get(&id)?.clone(), marked.mark?);
+    let event = JudgedEvent::new(
+        copy,
+        *copies.state_hashes.get(&id)?,
+        mark.judgement != Judgement::Rejected,
+    );
+    Some(Entry {
+        event: JudgedEvent { is_shown: marked.is_shown(), ..event },
+        anchor: 0,
+        is_redacted: false,
+        is_unmerged: !mark.is_in,
+        is_repeat: false,
+        is_backfilled: arrival == Arrival::Late
+            && mark.is_in
+            && !progress.moves.heads().contains(&id),
+        was_shown: false,
+    })
+}
+
+/// Makes a stored event agree with its new entry. Returns it if clients must get it a second time.
+fn revise(
     member: &Inner,
     database: &mut Database,
-    links: impl IntoIterator<Item = Link>,
-) -> io::Result<BTreeSet<Link>> {
-    let mut unknown = BTreeSet::new();
-    for link in links {
-        let is_known = match Row::of(member, database, &link.id)? {
-            Some(row) => !row.is_unmerged(),
-            None => forgotten::contains(member, database, &link.id)?,
-        };
-        unknown.extend((!is_known).then_some(link));
+    view: &mut View,
+    (row, Change { before, after }): (Row, Change),
+    (id, copies): (EventId, &Copies),
+) -> io::Result<Option<Entry>> {
+    let whole = copies.get(&id).filter(|it| row.is_blank() && it.is_whole() && after.is_shown());
+    let effect = |it: Marked| (it.is_shown(), it.reach(Judgement::RedactsAny));
+    let is_due = whole.is_some() || effect(before) != effect(after);
+    let Some(mut entry) = is_due.then(|| row.decode(member)).flatten() else { return Ok(None) };
+    let is_shown_now = std::mem::replace(&mut entry.event.is_shown, after.is_shown());
+    let again = |entry| Entry { is_repeat: true, is_unmerged: !after.is_merged(), ..entry };
+    if let Some(copy) = whole {
+        let event = JudgedEvent::new(copy.clone(), entry.event.state_hash, entry.event.is_accepted);
+        return Ok(Some(again(Entry { event: JudgedEvent { is_shown: true, ..event }, ..entry })));
     }
-    Ok(unknown)
+    match (is_shown_now, after.is_shown()) {
+        (false, true) if !entry.was_shown => return Ok(Some(again(entry))),
+        // Clients have passed its position. If only some of them lack it, all are told `limited`.
+        (false, true) => view.progress.timeline.skip(),
+        (true, false) => entry.was_shown = true,
+        _ => {}
+    }
+    if is_shown_now != after.is_shown() {
+        store(member, database, row.position, &entry)?;
+    }
+    let reach = reach::of(member, database, copies, (&entry.event, after))?;
+    if !redactions::has_obeyed(database, &entry.event.pdu, reach)?
+        && redactions::obey(member, database, &entry.event.pdu, reach)?
+    {
+        // Whoever erases from the files of the whole state has passed the redaction.
+        (view.progress.has_erased, view.progress.outdates_state_files) = (true, true);
+    }
+    Ok(None)
 }
 
-/// Whether an event without a row has left the timeline before it was merged. Only such
-/// a one keeps its position.
-fn has_left_early(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
-    Ok(position_of(member, database, id)?.is_some())
+/// Appends an event, and carries it out if it is a redaction.
+fn push(
+    member: &Inner,
+    database: &mut Database,
+    Progress { timeline: extent, discretion, has_erased, has_policy, .. }: &mut Progress,
+    (mut entry, marked): (Entry, Marked),
+    copies: &Copies,
+) -> io::Result<()> {
+    discretion.note(&entry.event);
+    *has_policy.get_or_insert(false) |=
+        entry.event.is_accepted && is_policy_entry(&entry.event.pdu);
+    transactions::note_returned(member, database, &entry.event)?;
+    let reach = reach::of(member, database, copies, (&entry.event, marked))?;
+    *has_erased |= redactions::obey(member, database, &entry.event.pdu, reach)?;
+    entry.is_redacted = redactions::erase_if_covered(database, &mut entry.event)?;
+    let key = member.tables.key(entry.event.pdu.id().as_bytes());
+    database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
+    store(member, database, extent.next, &entry)?;
+    extent.next += 1;
+    Ok(())
 }
 
-/// Whether an event without a row is known to have had one.
+/// Whether an event without a row is known to have had one. Format 7 kept the position of one that had come loose.
 pub(super) fn has_had(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
-    Ok(has_left_early(member, database, id)? || forgotten::contains(member, database, id)?)
+    Ok(position_of(member, database, id)?.is_some() || forgotten::contains(member, database, id)?)
 }
 
 /// Deletes the oldest events, until `keep` are left.
@@ -286,16 +254,13 @@ pub(super) fn prune(
     keep: u64,
 ) -> io::Result<()> {
     while extent.next - extent.first > keep {
-        if let Some(Entry { event, is_unmerged, .. }) = entry_at(member, database, extent.first)? {
+        if let Some(Entry { event, .. }) = entry_at(member, database, extent.first)? {
             // One event that is dated far ahead must not put all later ones in doubt.
             let sent_ms = event.pdu.origin_server_ts().min(now_ms());
             extent.forgotten_until_ms = extent.forgotten_until_ms.max(sent_ms);
             let id = event.pdu.id();
-            if !event.is_shown {
-                database.delete(SECOND_LOOKS, &member.tables.key(id.as_bytes()))?;
-            }
-            // The frame that merges it brings it a second time, and with it the way to its ancestors.
-            if !is_unmerged && position_of(member, database, &id)? == Some(extent.first) {
+            if position_of(member, database, &id)? == Some(extent.first) {
+                ledger::save(member, database, &id, Marked::default())?;
                 database.delete(POSITIONS, &member.tables.key(id.as_bytes()))?;
                 forgotten::note(member, database, extent, (id, sent_ms))?;
             }
@@ -312,11 +277,11 @@ pub(super) fn prune(
 }
 
 /// Once a user's membership has changed, its entry must be asked for again.
-fn note_own_membership(member: &Inner, SealedEvent { pdu, record, .. }: &SealedEvent) {
+fn note_own_membership(member: &Inner, pdu: &Pdu, marked: Marked) {
     let own_name = member.services.client.signing_key().server();
     if let Some(user) = pdu.state_key().filter(|user| server_of(user) == Some(own_name))
         && pdu.event_type() == "m.room.member"
-        && record.accepted
+        && marked.mark.is_some_and(|it| it.judgement != Judgement::Rejected)
         && member.known_entry("m.room.member", user).is_some_and(|known| known.id() != pdu.id())
     {
         member.known_entries.lock().remove(&("m.room.member".into(), user.into()));
@@ -325,20 +290,15 @@ fn note_own_membership(member: &Inner, SealedEvent { pdu, record, .. }: &SealedE
 
 #[cfg(test)]
 mod tests {
-    use roomstate_certificate::{Hash, Record, Roots};
-    use roomstate_event::{Pdu, RoomVersion, Template};
+    use roomstate_certificate::Hash;
+    use roomstate_event::{RoomVersion, Template};
 
     use super::*;
 
     #[test]
     fn an_event_that_came_blank_does_not_come_blank_again() {
         let is_shown = |pdu: Pdu, is_repeat| {
-            let before = Roots { state: Hash::EMPTY, closure: Hash::EMPTY, entries: 0 };
-            let (key, height, depth, power_levels, skip, prev, auth) = Default::default();
-            let (id, accepted) = (pdu.id(), true);
-            let record =
-                Record { id, accepted, before, key, height, depth, power_levels, skip, prev, auth };
-            let event = SealedEvent { is_shown: true, ..SealedEvent::new(pdu, record) };
+            let event = JudgedEvent { is_shown: true, ..JudgedEvent::new(pdu, Hash::EMPTY, true) };
             as_clients_see_it(Entry {
                 event,
                 anchor: 0,
@@ -346,6 +306,7 @@ mod tests {
                 is_unmerged: false,
                 is_repeat,
                 is_backfilled: false,
+                was_shown: false,
             })
             .is_shown
         };

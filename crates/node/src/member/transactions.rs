@@ -4,11 +4,10 @@
 //! that event's ID. The row without an ID holds how far the witnesses have listed our events.
 
 use std::io;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use roomstate_certificate::JudgedEvent;
 use roomstate_certificate::Policy;
-use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::now_ms;
 use roomstate_protocol::feed::wire::{MAX_SENT, Sent, SentPlace};
@@ -230,7 +229,7 @@ async fn ask(
     let question = (room_path(room_id, "sent"), &from);
     let named = |witness, sent| (witness, sent);
     let ((witness, mut sent), others) =
-        services.ask_until_alike(whom, (&[], Duration::ZERO), question, named, are_alike).await?;
+        services.ask_until_alike(whom, question, named, are_alike).await?;
     sent.old_transactions.truncate(MAX_SENT);
     let all_list = |is_it: &dyn Fn(&(String, EventId)) -> bool| {
         others.iter().all(|it| it.1.old_transactions.iter().any(is_it))
@@ -258,11 +257,11 @@ pub(super) fn note(
 pub(super) fn note_returned(
     member: &Inner,
     database: &mut Database,
-    SealedEvent { pdu, record, .. }: &SealedEvent,
+    JudgedEvent { pdu, is_accepted, .. }: &JudgedEvent,
 ) -> io::Result<()> {
-    // Frames have no signatures, but the witnesses have checked those that an event needs.
+    // Nothing proves a copy's signatures, but the witnesses have checked those that an event needs.
     let own_name = member.services.client.signing_key().server();
-    let transaction = Transaction::signed_in(pdu, own_name).filter(|_| record.accepted);
+    let transaction = Transaction::signed_in(pdu, own_name).filter(|_| *is_accepted);
     note_accepted(member, database, transaction, pdu.id())
 }
 

@@ -6,10 +6,10 @@
 mod ancestry;
 pub mod feeder;
 pub mod follower;
-mod holders;
 pub mod lead;
 pub mod list;
 pub mod publisher;
+mod pursuit;
 pub mod quiet;
 mod recency;
 mod roster;
@@ -18,5 +18,5 @@ pub mod view;
 pub mod wire;
 
 pub use ancestry::AncestorCache;
-pub use holders::BanHolders;
-pub use recency::{Hold, Move, Recency};
+pub use pursuit::{Attempt, Fruit, Pursuit};
+pub use recency::{Hold, Recency};

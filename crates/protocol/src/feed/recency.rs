@@ -17,25 +17,6 @@ pub struct Recency {
     /// Whether that age was read without the witnesses' clocks. It may then be far too low, so it only
     /// serves to refuse other heads.
     is_doubted: bool,
-    /// When the member last got other heads.
-    moved_at: Time,
-    /// When it last got heads that may have brought a ban. That ban may be no older than this.
-    restricted_at: Time,
-    /// When it last refused a branch only because it had moved since that was signed.
-    contested_at: Option<Time>,
-}
-
-/// How newly proven heads lie to a member's own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Move {
-    /// They are the same.
-    Stay,
-    /// They descend from them by events that are all known, and of which none is a ban or the like.
-    Extend,
-    /// They descend from them, and so keep every ban.
-    Descend,
-    /// They are not known to. They may be an old branch, which witnesses sign as readily.
-    Jump,
 }
 
 /// Why a member holds an event back.
@@ -54,8 +35,7 @@ pub enum Hold {
 impl Recency {
     /// Heads that have just been proven.
     pub fn proven(now: Time, age: Age) -> Self {
-        let dated = Some((now, age));
-        Self { dated, is_proven: true, moved_at: now, restricted_at: now, ..Self::default() }
+        Self { dated: Some((now, age)), is_proven: true, is_doubted: false }
     }
 
     /// Heads that were read from disk. Nothing is sent on them until a feed has confirmed them.
@@ -70,20 +50,12 @@ impl Recency {
         let (ours, span) = (self.age(latest), latest.since(at));
         let age =
             Age { complete: ours.complete.min(span), restrictions: ours.restrictions.min(span) };
-        Self { dated: Some((latest, age)), is_proven: true, is_doubted: false, ..self }
+        Self { dated: Some((latest, age)), is_proven: true, is_doubted: false }
     }
 
     /// Says that the age in the last move was read without the witnesses' clocks.
     pub fn doubt_age(&mut self) {
         self.is_doubted = true;
-    }
-
-    /// Notes that a jump was refused because its signers may have lacked our bans. A feeder could
-    /// keep that so by moving the member on, so it counts like a refusal in [`try_move`](Self::try_move).
-    pub fn note_contest(&mut self, now: Time, theirs: Age) {
-        if self.is_as_fresh(now, theirs) {
-            self.contested_at = Some(now);
-        }
     }
 
     /// The age of the heads.
@@ -97,9 +69,9 @@ impl Recency {
         Age { complete: older(age.complete), restrictions: older(age.restrictions) }
     }
 
-    fn is_as_fresh(&self, now: Time, theirs: Age) -> bool {
-        theirs.restrictions <= self.least_age(now).restrictions
-            && theirs.restrictions < Duration::MAX
+    /// Whether heads of this age are complete enough to leave a branch for. Witnesses sign an old branch as readily.
+    pub fn is_as_fresh(&self, now: Time, theirs: Age) -> bool {
+        theirs.complete <= self.least_age(now).complete && theirs.complete < Duration::MAX
     }
 
     /// Whether the member must say that it may lack events.
@@ -113,46 +85,12 @@ impl Recency {
         !(self.is_proven && self.dated.is_some_and(is_recent))
     }
 
-    /// Notes a move to newly proven heads, or returns false if the member must not make it.
-    ///
-    /// A jump must not go to less complete heads, and must lose no ban. So the witnesses must have found no restriction lacking in the new
-    /// heads at some time after the member got its own. A feeder could prevent that for ever, by
-    /// moving the member along its branch. So for a while after a jump has been refused for that
-    /// reason, every move that may bring a ban has to meet the same condition.
-    ///
-    /// In a heal the witnesses hold the other side's bans long before any heads do. Heads that are more
-    /// complete than the member's therefore only need the bans that the member can have got.
-    pub fn try_move(&mut self, now: Time, mut theirs: Age, how: Move, timers: &Timers) -> bool {
-        let (ours, is_as_fresh) = (self.least_age(now), self.is_as_fresh(now, theirs));
-        let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
-        let may_jump = has_our_bans && theirs.complete <= ours.complete
-            || theirs.complete < ours.complete
-                && theirs.restrictions <= now.since(self.restricted_at);
-        let is_contested =
-            self.contested_at.is_some_and(|at| now.since(at) < timers.feed.member_stale);
-        match how {
-            Move::Jump if !may_jump => {
-                self.contested_at =
-                    self.contested_at.max((is_as_fresh && !has_our_bans).then_some(now));
-                return false;
-            }
-            Move::Descend if is_contested && !has_our_bans => return false,
-            Move::Jump => {}
-            Move::Stay | Move::Extend | Move::Descend => {
-                let ours = self.age(now);
-                theirs.complete = ours.complete.min(theirs.complete);
-                theirs.restrictions = ours.restrictions.min(theirs.restrictions);
-            }
-        }
-        (self.dated, self.is_proven, self.is_doubted) = (Some((now, theirs)), true, false);
-        match how {
-            Move::Stay => {}
-            Move::Extend => self.moved_at = now,
-            Move::Descend | Move::Jump => {
-                (self.moved_at, self.restricted_at, self.contested_at) = (now, now, None);
-            }
-        }
-        true
+    /// Notes a move to newly proven heads. Unless they `may_drop` events, they are at least as fresh as ours.
+    pub fn note_move(&mut self, now: Time, theirs: Age, may_drop: bool) {
+        let ours = if may_drop { Age::UNKNOWN } else { self.age(now) };
+        let complete = ours.complete.min(theirs.complete);
+        let restrictions = ours.restrictions.min(theirs.restrictions);
+        *self = Self::proven(now, Age { complete, restrictions });
     }
 
     /// Whether an event like this one may be made on the heads now.
@@ -225,59 +163,22 @@ mod tests {
     }
 
     #[test]
-    fn a_member_moves_to_another_branch_only_if_that_is_as_fresh() {
-        let after = |age, how| {
-            let mut ours = Recency::proven(at(100), aged(1));
-            ours.try_move(at(102), age, how, &Timers::DEFAULT).then(|| ours.age(at(102)))
-        };
-        assert_eq!(after(aged(0), Move::Jump), Some(aged(0)));
-        assert_eq!(after(aged(2), Move::Jump), Some(aged(2)));
-        assert_eq!(after(aged(3), Move::Jump), None);
-        assert_eq!(after(aged(4), Move::Jump), None);
-        assert_eq!(after(UNKNOWN, Move::Jump), None);
-        assert_eq!(after(aged(9), Move::Descend), Some(aged(3)));
-        assert_eq!(after(UNKNOWN, Move::Descend), Some(aged(3)));
-        assert!(!Recency::default().try_move(at(0), UNKNOWN, Move::Jump, &Timers::DEFAULT));
-    }
-
-    #[test]
-    fn a_member_does_not_jump_to_less_complete_heads() {
-        let mut ours = Recency::proven(at(100), aged(0));
+    fn a_member_leaves_a_branch_only_for_heads_that_are_as_complete() {
+        let ours = Recency::proven(at(100), aged(1));
         let lagging = Age { complete: Duration::from_secs(20), ..aged(0) };
-        assert!(!ours.try_move(at(110), lagging, Move::Jump, &Timers::DEFAULT));
-        assert!(ours.try_move(at(125), lagging, Move::Jump, &Timers::DEFAULT));
+        let all = [aged(0), aged(3), aged(4), lagging, UNKNOWN];
+        assert_eq!(all.map(|it| ours.is_as_fresh(at(102), it)), [true, true, false, false, false]);
+        assert!(!Recency::default().is_as_fresh(at(0), UNKNOWN));
     }
 
     #[test]
-    fn a_move_is_not_taken_back_by_older_signatures_and_moves_hold_no_member_on_a_branch() {
-        let mut ours = Recency::proven(at(100), aged(0));
-        let mut moves = |now, age, how| ours.try_move(at(now), age, how, &Timers::DEFAULT);
-        assert!(moves(103, UNKNOWN, Move::Descend));
-        assert!(!moves(104, aged(2), Move::Jump), "that move may have brought a ban");
-        assert!(!moves(105, UNKNOWN, Move::Descend));
-        assert!(moves(106, aged(2), Move::Jump));
-        assert!(moves(107, UNKNOWN, Move::Descend));
-        assert!(!moves(108, aged(2), Move::Jump));
-        assert!(moves(120, UNKNOWN, Move::Descend), "the other branch is no longer offered");
-    }
-
-    #[test]
-    fn in_a_heal_a_member_changes_its_feeder_unless_it_may_have_got_a_ban_meanwhile() {
-        // From 101 on, the witnesses hold a ban that no heads have.
-        let healing =
-            |now: u64, complete| Age { complete: Duration::from_secs(complete), ..aged(now - 101) };
-        for (how, may_change) in [(Move::Extend, true), (Move::Descend, false)] {
-            let mut ours = Recency::proven(at(100), aged(0));
-            let mut moves = |now, complete, how| {
-                ours.try_move(at(now), healing(now, complete), how, &Timers::DEFAULT)
-            };
-            assert!(moves(105, 0, how));
-            assert!(!moves(106, 3, Move::Jump), "those heads are older");
-            assert!(
-                moves(107, 0, Move::Extend),
-                "that refusal does not hold up the member's own feed"
-            );
-            assert_eq!(moves(109, 0, Move::Jump), may_change);
+    fn heads_that_drop_nothing_are_as_fresh_as_those_before() {
+        for (theirs, may_drop, expected) in
+            [(aged(9), false, 3), (UNKNOWN, false, 3), (aged(0), false, 0), (aged(9), true, 9)]
+        {
+            let mut ours = Recency::proven(at(100), aged(1));
+            ours.note_move(at(102), theirs, may_drop);
+            assert_eq!(ours.age(at(102)), aged(expected));
         }
     }
 
@@ -297,17 +198,10 @@ mod tests {
     fn restored_heads_are_stale_until_they_are_proven_and_give_way_to_no_older_ones() {
         let (timers, mut recency) = (&Timers::DEFAULT, Recency::restored(at(100), aged(0)));
         assert!(recency.is_stale(at(100), timers));
-        assert!(!recency.try_move(at(101), aged(20), Move::Jump, timers));
-        assert!(recency.try_move(at(101), aged(20), Move::Stay, timers));
+        assert!(!recency.is_as_fresh(at(101), aged(20)));
+        recency.note_move(at(101), aged(20), false);
         assert!(recency.is_stale(at(101), timers));
-        assert!(recency.try_move(at(102), aged(0), Move::Stay, timers));
+        recency.note_move(at(102), aged(0), false);
         assert!(!recency.is_stale(at(102), timers));
-    }
-
-    #[test]
-    fn a_jump_that_no_witness_has_dated_does_not_hold_a_member_back() {
-        let (timers, mut recency) = (&Timers::DEFAULT, Recency::proven(at(100), UNKNOWN));
-        assert!(!recency.try_move(at(101), UNKNOWN, Move::Jump, timers));
-        assert!(recency.try_move(at(101), UNKNOWN, Move::Descend, timers));
     }
 }

@@ -69,10 +69,16 @@ timers! {
     member_patience: Duration = secs(10),
     /// A member offers its event to another resident after these pauses, until the feed brings it.
     member_offer: RangeInclusive<Duration> = secs(5)..=secs(60),
-    /// A member begins to fill gaps in its timeline no more often than this, because anybody can
-    /// make one appear by citing an old event.
+    /// A member asks residents about a gap or a pending event after these pauses, while that brings nothing.
+    member_pursuit: RangeInclusive<Duration> = secs(1)..=secs(10),
+    /// It asks its witnesses itself after these pauses. Many members may have the same question at once.
+    member_appeal: RangeInclusive<Duration> = secs(30)..=secs(120),
+    /// It gives up on a gap or a pending event once its witnesses have differed about that for this long.
+    member_discord: Duration = secs(600),
+    /// A member asks its witnesses about its own events no more often than this, because anybody can
+    /// give it cause by citing an old event.
     member_gap: Duration = secs(2),
-    /// It waits this long before it fetches the part of a gap that is older than its join, and rests
+    /// A member waits this long before it fetches the part of a gap that is older than its join, and rests
     /// no longer between pages. The residents are busiest just after a heal.
     member_old_gap: Duration = secs(20),
     /// How long a member waits for a resident's template for another server. Synapse waits a minute,

@@ -7,8 +7,12 @@ super::declare! {
     FORGOTTEN = "member forgotten", Timeline, Derived, Plain;
     /// The order of those events.
     FORGOTTEN_ORDER = "member forgotten order", Timeline, Derived, Plain;
-    /// The kicks that the member has seen.
+    /// The kicks that the member has seen, which only formats 7 and earlier wrote. A start deletes them.
     KICKS = "member kicks", Membership, Derived, Plain;
+    /// What the witnesses have agreed on about each event, by ID.
+    MARKS = "member marks", Timeline, Derived, Plain;
+    /// Those events, by the kind of their marks and the move that gave them.
+    MARK_INDEX = "member mark index", Timeline, Derived, Plain;
     /// Our events that the heads do not lead to yet, by ID.
     OUTBOX = "member outbox", Timeline, ThisDisk, Content;
     /// Our events that an ended membership still owes to the room, by ID.
@@ -29,7 +33,7 @@ super::declare! {
     ROOMS = "member rooms", Membership, Derived, Content;
     /// Where readers have scrolled back to.
     SCROLLBACKS = "member scrollbacks", Membership, Derived, Plain;
-    /// The restrictions against which the timeline has yet to be judged again.
+    /// The events that had yet to be judged again, which only formats 7 and earlier wrote. A start makes them pending.
     SECOND_LOOKS = "member second looks", Timeline, Derived, Plain;
     /// Signed copies of events, which only format 6 wrote. A start moves their signatures into the timeline.
     SPARE_COPIES = "member spare copies", Timeline, Derived, Content;

@@ -18,6 +18,12 @@ pub trait Ledger {
     /// The events whose entries [match](Selection::matches).
     fn select(&mut self, selection: Selection) -> Vec<EventId>;
 
+    /// Empties the timeline, and forgets all marks.
+    fn clear(&mut self);
+
+    /// Whether an event may be shown before the heads lead to it. Witnesses mark an old loose event as they do a new one.
+    fn may_come_loose(&mut self, id: &EventId) -> bool;
+
     /// Whether an event is a ban, a kick, an ACL, a join rule or power levels. `None` if the member has no
     /// copy of it, neither stored nor from the message at hand.
     fn is_restriction(&mut self, id: &EventId) -> Option<bool>;
@@ -48,8 +54,6 @@ pub struct Decided {
 /// The entries that a rule needs all at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Selection {
-    /// Every one.
-    All,
     /// Those whose marks say that the heads do not lead to them.
     Loose,
     /// Those whose events are not in the timeline.
@@ -86,7 +90,6 @@ impl Selection {
     pub fn matches(self, entry: &Entry) -> bool {
         *entry != Entry::default()
             && match self {
-                Self::All => true,
                 Self::Loose => entry.mark.is_some_and(|it| !it.is_in),
                 Self::Unstored => !entry.is_stored,
                 Self::MarkedAfter(number) => entry.mark.is_some_and(|it| it.at > number),

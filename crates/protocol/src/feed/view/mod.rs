@@ -33,6 +33,8 @@ use self::trail::Trail;
 /// Beyond these numbers, the oldest are given up.
 const MAX_GAPS: usize = 64;
 const MAX_PENDING: usize = 8192;
+/// A gap of more events than this is given up. The backlog of a long partition fits.
+pub const LARGEST_GAP: usize = 40_000;
 
 /// All that a member stores of a room's moves, beside its [`Ledger`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ pub struct View {
     gaps: Vec<Gap>,
     pending: Vec<Pending>,
     limitations: u64,
+    gaps_given_up: u64,
 }
 
 /// A move whose list may have lacked events. They are asked for in pages, from the newest down.
@@ -52,6 +55,8 @@ pub struct Gap {
     pub to: Stop,
     /// The timestamp and the ID from which on all events are known.
     known_from: Option<(i64, EventId)>,
+    /// How many events its pages have put into the timeline.
+    fetched: usize,
 }
 
 /// Events on which the witnesses have yet to agree. They are asked about at the present heads.
@@ -61,6 +66,17 @@ pub struct Pending {
     pub base: Vec<EventId>,
     /// The events.
     pub events: BTreeSet<EventId>,
+}
+
+/// How the new heads lie to those before them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Moved {
+    /// They may have left a branch behind.
+    pub may_drop: bool,
+    /// Every event that they add is known to be in.
+    pub is_complete: bool,
+    /// Those of the added events that may be restrictions.
+    pub restrictions: Vec<EventId>,
 }
 
 /// Why a member does not take a move or a page.
@@ -94,10 +110,25 @@ impl Gap {
     }
 }
 
+/// A view without heads.
+impl Default for View {
+    fn default() -> Self {
+        Self::new(Vec::new())
+    }
+}
+
 impl View {
     /// Begins at the `prev_events` of a verified join, in the order of their IDs.
     pub fn new(heads: Vec<EventId>) -> Self {
-        Self { trail: Trail::new(heads), gaps: Vec::new(), pending: Vec::new(), limitations: 0 }
+        let (gaps, pending, limitations, gaps_given_up) = Default::default();
+        Self { trail: Trail::new(heads), gaps, pending, limitations, gaps_given_up }
+    }
+
+    /// Begins at heads whose timeline may lack events since the heads `base`.
+    pub fn with_gap(heads: Vec<EventId>, base: Vec<EventId>) -> Self {
+        let mut view = Self::new(heads);
+        view.open_gap(base);
+        view
     }
 
     /// The present heads.
@@ -125,15 +156,24 @@ impl View {
         self.limitations
     }
 
+    /// Rises with each gap that is left open for good. It may hold redactions of anything before it.
+    pub fn gaps_given_up(&self) -> u64 {
+        self.gaps_given_up
+    }
+
     /// Moves to a question's heads. `is_as_fresh` says whether the witnesses find those as fresh as the present ones.
     pub fn take_move(
         &mut self,
         ledger: &mut impl Ledger,
         count: &Count,
         is_as_fresh: bool,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Moved, Refusal> {
         if count.question.span != Span::ALL {
             return Err(Refusal::OtherQuestion);
+        }
+        if count.question.heads == self.heads() {
+            self.stay(ledger, count);
+            return Ok(Moved { may_drop: false, is_complete: true, restrictions: Vec::new() });
         }
         let (start, base) = self.start_of(count)?;
         let (tallies, said) = (Vec::from_iter(count.tallies(base)), count.level(base));
@@ -145,6 +185,13 @@ impl View {
         if !is_as_fresh && (is_rewind || tallies.iter().any(is_dropped)) {
             return Err(Refusal::Outdated);
         }
+        let may_be_dropped = |it: &Tally| {
+            is_dropped(it) || it.is_in != Some(true) && ledger.entry(&it.id).is_merged()
+        };
+        let may_drop = is_rewind || said.is_far || tallies.iter().any(may_be_dropped);
+        let is_complete = said.level == Level::Whole
+            && !(said.is_far || said.is_crossed)
+            && tallies.iter().all(|it| it.is_in.is_some() || !it.may_be_in);
 
         self.trail.advance(start.number, count.question.heads.clone());
         let source = Source { base: &start.heads, at: self.trail.present.number, is_page: false };
@@ -160,24 +207,27 @@ impl View {
         }
         // These witnesses may never have had a loose event, and so cannot list it as overtaken.
         if brings_restriction || said.level < Level::Whole || said.is_crossed {
-            let mut doubted = ledger.select(Selection::Loose);
-            doubted.extend(self.all_pending());
-            doubted.retain(|id| ledger.entry(id).mark.is_some_and(|it| it.at < source.at));
-            self.withhold(ledger, doubted, source.base);
+            self.withhold_loose(ledger, source.base);
         }
         match said.level {
-            Level::Safe if !said.is_far => {
-                self.gaps.push(Gap {
-                    base: start.heads,
-                    to: self.trail.present.clone(),
-                    known_from: None,
-                });
-            }
+            Level::Safe if !said.is_far => self.open_gap(start.heads),
             Level::Whole if said.is_crossed => self.limitations += 1,
             _ => {}
         }
+        let restrictions = self.trail.restrictions_after(self.trail.present.number - 1).collect();
         self.keep_limits(ledger);
-        Ok(())
+        Ok(Moved { may_drop, is_complete, restrictions })
+    }
+
+    /// Moves without a list to heads that lead to the present ones. A removed member gets its last events so.
+    pub fn move_by_gap(&mut self, ledger: &mut impl Ledger, heads: Vec<EventId>) {
+        let Stop { number, heads: base } = self.trail.present.clone();
+        if heads != base {
+            self.trail.advance(number, heads);
+            self.withhold_loose(ledger, &base);
+            self.open_gap(base);
+            self.keep_limits(ledger);
+        }
     }
 
     /// Takes the next page of a gap.
@@ -196,9 +246,15 @@ impl View {
             return Err(Refusal::Unvouched);
         }
         let source = Source { base: &gap.base, at: gap.to.number, is_page: true };
-        count.tallies(base).for_each(|tally| _ = self.take_mark(ledger, &tally, &source));
+        for tally in count.tallies(base) {
+            let was_stored = ledger.entry(&tally.id).is_stored;
+            self.take_mark(ledger, &tally, &source);
+            self.gaps[index].fetched +=
+                usize::from(!was_stored && ledger.entry(&tally.id).is_stored);
+        }
         self.limitations += u64::from(said.is_crossed || said.is_far);
         match from {
+            Some(_) if self.gaps[index].fetched > LARGEST_GAP => self.give_up_gap(gap.to.number),
             Some(PageKey { timestamp, id }) => self.gaps[index].known_from = Some((timestamp, id)),
             None => drop(self.gaps.remove(index)),
         }
@@ -222,17 +278,45 @@ impl View {
         Ok(())
     }
 
+    /// Has the witnesses asked about some stored events. Those that are withheld stay so until then.
+    pub fn ask_again(&mut self, events: impl IntoIterator<Item = EventId>) {
+        let heads = self.heads().to_vec();
+        events.into_iter().for_each(|id| self.add_pending(id, &heads));
+    }
+
+    /// Lets the member go back to any earlier heads. Its operator has given up the witnesses that held its restrictions.
+    pub fn forget_restrictions(&mut self) {
+        let all = Vec::from_iter(self.trail.restrictions_after(0));
+        all.iter().for_each(|id| self.trail.drop_restriction(id));
+        if !std::mem::take(&mut self.gaps).is_empty() {
+            (self.limitations, self.gaps_given_up) = (self.limitations + 1, self.gaps_given_up + 1);
+        }
+    }
+
     /// Ends the gap of one move, on which the witnesses have long differed. Their silence is no reason.
     pub fn give_up_gap(&mut self, number: MoveNumber) {
         self.gaps.retain(|it| it.to.number != number);
         self.trail.forbid_going_before(number);
-        self.limitations += 1;
+        (self.limitations, self.gaps_given_up) = (self.limitations + 1, self.gaps_given_up + 1);
     }
 
     /// The same for the pending events of one base. Those that are withheld stay so.
     pub fn give_up_pending(&mut self, base: &[EventId]) {
         self.pending.retain(|it| it.base != base);
         self.limitations += 1;
+    }
+
+    /// Takes the marks of a question about the present heads. It can bring only loose events, and so needs no level.
+    fn stay(&mut self, ledger: &mut impl Ledger, count: &Count) {
+        let Stop { number, heads } = self.trail.present.clone();
+        let source = Source { base: &heads, at: number, is_page: false };
+        let tallies = count.base_of(&heads).into_iter().flat_map(|it| count.tallies(it));
+        tallies.for_each(|it| _ = self.take_mark(ledger, &it, &source));
+        self.keep_limits(ledger);
+    }
+
+    fn open_gap(&mut self, base: Vec<EventId>) {
+        self.gaps.push(Gap { base, to: self.trail.present.clone(), known_from: None, fetched: 0 });
     }
 
     /// The newest of our stops from which the move is safe, and its place among the bases.
@@ -273,7 +357,7 @@ impl View {
         }
         let (is_restriction, is_present) =
             (ledger.is_restriction(&id), source.at == self.trail.present.number);
-        let may_restrict = is_restriction != Some(false);
+        let may_restrict = is_restriction != Some(false) && judgement != Some(Judgement::Rejected);
 
         let mut entry = old;
         if old.mark.is_none_or(|it| it.at <= source.at) {
@@ -283,8 +367,14 @@ impl View {
                 None => old.is_withheld || !old.is_stored,
             };
         }
-        let is_wanted =
-            |mark: Decided| mark.is_in || !source.is_page && is_restriction != Some(true);
+        // Any other loose event comes once it is merged, and so comes only once.
+        let is_wanted = |mark: Decided| {
+            mark.is_in
+                || !source.is_page
+                    && mark.judgement == Judgement::Shown
+                    && is_restriction != Some(true)
+                    && ledger.may_come_loose(&id)
+        };
         let is_due = mark.is_some_and(is_wanted) && tally.is_new == Some(true);
         entry.is_stored |= is_due && is_restriction.is_some();
         ledger.set_entry(&id, entry);
@@ -312,6 +402,14 @@ impl View {
         may_restrict && !was_in_force && (entry.is_stored || self.is_pending(&id))
     }
 
+    /// Withholds each loose or pending event that the present move has not decided.
+    fn withhold_loose(&mut self, ledger: &mut impl Ledger, base: &[EventId]) {
+        let (mut doubted, present) = (ledger.select(Selection::Loose), self.trail.present.number);
+        doubted.extend(self.all_pending());
+        doubted.retain(|id| ledger.entry(id).mark.is_some_and(|it| it.at < present));
+        self.withhold(ledger, doubted, base);
+    }
+
     fn withhold(
         &mut self,
         ledger: &mut impl Ledger,
@@ -327,7 +425,7 @@ impl View {
 
     /// The witnesses have not sought the overtaken events among all that is stored.
     fn begin_timeline(&mut self, ledger: &mut impl Ledger) {
-        ledger.select(Selection::All).iter().for_each(|id| ledger.set_entry(id, Entry::default()));
+        ledger.clear();
         (self.gaps, self.pending) = Default::default();
         self.trail.forbid_going_before(self.trail.present.number);
         self.limitations += 1;

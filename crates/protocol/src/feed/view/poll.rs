@@ -50,6 +50,38 @@ impl Agreement {
     }
 }
 
+impl Agreement {
+    /// Takes each mark out of the count that the `feeder`'s own contradicts, unless an independent witness has
+    /// given it too. That is for a room's notaries, of which one is enough otherwise.
+    pub fn seconded(
+        mut self,
+        feeder: &Answer,
+        are_independent: impl Fn(&str, &str) -> bool,
+    ) -> Self {
+        let all = self.answers.clone();
+        for (answer, as_given) in self.answers.iter_mut().zip(&all) {
+            let others = Vec::from_iter(
+                all.iter().filter(|it| are_independent(it.word.signer(), as_given.word.signer())),
+            );
+            for (index, mark) in answer.marks.iter_mut().enumerate() {
+                let is_alike = |other: &Answer| are_alike([as_given, other], index);
+                let is_seconded = others.iter().any(|it| is_alike(it) == Some(true));
+                mark.take_if(|_| is_alike(feeder) == Some(false) && !is_seconded);
+            }
+        }
+        self
+    }
+}
+
+/// Whether two answers say the same of one event, unless one has no mark for it.
+fn are_alike([one, other]: [&Answer; 2], index: usize) -> Option<bool> {
+    let (ours, theirs) = ((*one.marks.get(index)?)?, (*other.marks.get(index)?)?);
+    let levels = one.levels.iter().zip(&other.levels).enumerate();
+    let mut known = levels.filter(|(_, (a, b))| a.level.min(b.level) != Level::Unknown);
+    let is_as_new = known.all(|(base, _)| ours.is_new_for(base) == theirs.is_new_for(base));
+    Some((ours.judgement, ours.is_in) == (theirs.judgement, theirs.is_in) && is_as_new)
+}
+
 impl From<Count<'_>> for Agreement {
     fn from(Count { question, answers, state_hash, threshold }: Count) -> Self {
         let answers = answers.into_iter().cloned().collect();

@@ -78,6 +78,14 @@ impl Ledger for Disk {
         ids(self.all_that(|it| selection.matches(it)))
     }
 
+    fn clear(&mut self) {
+        self.entries.clear();
+    }
+
+    fn may_come_loose(&mut self, _: &EventId) -> bool {
+        true
+    }
+
     fn is_restriction(&mut self, id: &EventId) -> Option<bool> {
         (self.entry(id).is_stored || has(self.at_hand, index(id)))
             .then_some(has(self.restrictions, index(id)))
@@ -298,8 +306,9 @@ impl Run {
         let (is_as_fresh, old_heads, mut is_far) =
             (self.is_healed || self.chance(0.8), self.heads(), false);
         let take = |view: &mut View, disk: &mut Disk, count: &Count| {
-            is_far = view.start_of(count).is_ok_and(|(_, base)| count.level(base).is_far);
-            view.take_move(disk, count, is_as_fresh)
+            is_far = count.question.heads != view.heads()
+                && view.start_of(count).is_ok_and(|(_, base)| count.level(base).is_far);
+            view.take_move(disk, count, is_as_fresh).map(drop)
         };
         if let Some(state_hash) = self.deliver(&question, is_hostile, take) {
             self.state_hash = state_hash;

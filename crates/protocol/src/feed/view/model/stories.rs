@@ -31,11 +31,13 @@ fn take_move(
     (question, answer): (Question, Answer),
     is_as_fresh: bool,
 ) -> Result<(), Refusal> {
-    run.view.take_move(
-        &mut run.disk,
-        &Count::of_checked(&question, vec![&answer], 1).unwrap(),
-        is_as_fresh,
-    )
+    run.view
+        .take_move(
+            &mut run.disk,
+            &Count::of_checked(&question, vec![&answer], 1).unwrap(),
+            is_as_fresh,
+        )
+        .map(drop)
 }
 
 fn moves(run: &mut Run, asked: [Set; 3], is_as_fresh: bool) -> Result<(), Refusal> {
