@@ -2,15 +2,17 @@
 import time
 
 from lib.federation import escape, in_room
-from lib.members import Room
+from lib.members import Front, Room
 from lib.operating import Upgraded
-from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up
+from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
 
 
-class Resident(Upgraded):
-    """It begins with the last version whose frames a member of f13052e7 can read."""
+def version(variable):
+    return type("Earlier", (Upgraded,), {"earlier": variable})
 
-    earlier = "ROOMSTATE_E11930F4_BIN"
+
+# It is the last version whose feed a member of f13052e7 can read.
+Resident = version("ROOMSTATE_E11930F4_BIN")
 
 
 def upgrade(server):
@@ -19,14 +21,24 @@ def upgrade(server):
     return server.start()
 
 
+def read(member, room, path):
+    return member.ok("a page", in_room(room.id, path)).json
+
+
+def ids(page):
+    return [it["event_id"] for it in page["events"]]
+
+
 @must_hold
 def upgraded_member_hides_a_stored_message_that_evades_a_ban():
     """A member of f13052e7 gets a message, and after a heal the ban which it evades. The residents hide it. Once the member is upgraded,
-    it must too, before and after the residents' upgrade. In the control it is upgraded first."""
+    it must too, before and after the residents' upgrade. In the control all are upgraded first."""
     room = Room("F G", resident=Resident)
     troll, member = room.others[1], Upgraded("M")
     shows = lambda server: b"evasion" in server.ok("the timeline", in_room(room.id, "timeline?limit=50")).body
     with set_up():
+        for resident in room.residents if CONTROL else ():
+            upgrade(resident)
         member.name_as("witness", room.witnesses)
         room.links.attach(member)
         member.is_upgraded = CONTROL
@@ -41,14 +53,75 @@ def upgraded_member_hides_a_stored_message_that_evades_a_ban():
         room.await_shown(member, ban, 60)
         room.await_shown(member, room.admin.say(room.id))
         require(not any(map(shows, room.witnesses)), "a resident shows it")
-        room.await_calm(upgrade(member))
-        room.await_shown(member, room.admin.say(room.id))
+        upgrade(member)
     eventually(20, lambda: require(not shows(member), "a new reader of the upgraded member's timeline gets the message"))
     with set_up():
         for resident in room.residents:
             upgrade(resident)
         room.await_shown(member, room.admin.say(room.id, patience=30), 60)
+    room.await_calm(member)
     require(not shows(member), "once the residents are upgraded too, a new reader of the member's timeline gets the message")
 
 
-run([upgraded_member_hides_a_stored_message_that_evades_a_ban])
+def open_member_of(variable):
+    earlier = version(variable)
+    room, member = Room(resident=earlier), earlier("M")
+    admin, fronts = room.admin, []
+    with set_up():
+        member.name_as("witness", room.witnesses)
+        room.links.attach(member)
+        fronts += [Front(room.links, member, it) for it in room.residents]
+        room.let_in(member)
+        start = read(member, room, "timeline")["next"]
+        said = [admin.say(room.id, "regretted"), member.say(room.id), admin.say(room.id)]
+        room.await_shown(member, said[-1])
+        older = read(member, room, "messages?limit=2")["next"]
+        scrolled = ids(read(member, room, f"messages?limit=3&from={escape(older)}"))
+        if not CONTROL:
+            member.kill()
+            for front in fronts:
+                front.meddle = lambda endpoint, *_: (503, b"{}") if endpoint == "page" else None
+        said.append(admin.send(room.id, "m.room.redaction", {"redacts": said[0]}))
+        said += [admin.say(room.id, "x" * 40_000) for _ in range(10)]
+        CONTROL or member.start()
+        room.await_shown(member, said[-1])
+        require(room.standing(member)["has_gap"] != CONTROL, "the gap is not as it should be")
+        stored = read(member, room, f"timeline?limit=50&from={escape(start)}")
+
+    upgrade(member)
+    again = read(member, room, f"timeline?limit=50&from={escape(start)}")
+    require(again["events"] == stored["events"] and not again["limited"], "the upgrade has changed the timeline")
+    names = lambda: all(it.name in " ".join(room.standing(member).get("warnings", [])) for it in room.witnesses)
+    require(within(30, names), f"its status does not name the servers that have yet to be upgraded: {room.standing(member)}")
+    require(room.standing(member)["read_only"], "it is not read-only among servers of the earlier version")
+
+    for resident in room.residents:
+        upgrade(resident)
+    room.await_calm(member, 60)
+    said.append(member.say(room.id, patience=30))
+    room.await_shown(member, said[-1])
+    rest = read(member, room, f"timeline?limit=50&from={escape(stored['next'])}")
+    got = [it for it in ids(stored) + ids(rest) if it in said]
+    require(sorted(got) == sorted(said) and not rest["limited"], f"a client gets {len(got)} of {len(said)} events, limited: {rest['limited']}")
+    require(b"regretted" not in member.ok("the timeline", in_room(room.id, "timeline?limit=50")).body, "a redaction is not obeyed")
+    require(ids(read(member, room, f"messages?limit=3&from={escape(older)}")) == scrolled, "a token for scrolling back gives other events")
+
+
+@must_hold
+def member_of_e11930f4_opens_whole_and_fills_its_gap():
+    """It is upgraded with an open gap that holds a redaction, and before the residents. Its clients' tokens must go on, with each event
+    once. In the control it has no gap."""
+    open_member_of("ROOMSTATE_E11930F4_BIN")
+
+
+@must_hold
+def member_of_e31a6fc2_opens_whole_and_fills_its_gap():
+    """The same for format 7."""
+    open_member_of("ROOMSTATE_E31A6FC2_BIN")
+
+
+run([
+    upgraded_member_hides_a_stored_message_that_evades_a_ban,
+    member_of_e11930f4_opens_whole_and_fills_its_gap,
+    member_of_e31a6fc2_opens_whole_and_fills_its_gap,
+])
