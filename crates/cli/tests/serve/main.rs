@@ -89,6 +89,7 @@ mod syncing;
 mod three_replicas;
 mod undone_kicks;
 mod unmerged;
+mod updates;
 mod verifying;
 mod vouching;
 mod waiting;

@@ -123,3 +123,85 @@ impl List {
         events.filter(|it| !self.events.contains(it)).nth(room).is_none()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use roomstate_event::EventId;
+
+    use super::*;
+
+    /// For each base, the events that its move adds and those that it overtakes. Later ones are newer.
+    fn wanted(bases: &[(Range<usize>, Range<usize>)]) -> Vec<Wanted> {
+        let wanted = (0..20_000).rev().map(|event| {
+            let bits = |has: &dyn Fn(&(Range<usize>, Range<usize>)) -> bool| {
+                bases
+                    .iter()
+                    .enumerate()
+                    .fold(0, |all, (index, it)| all | u32::from(has(it)) << index)
+            };
+            let urgent_for = bits(&|it| it.1.contains(&event));
+            let key = PageKey { timestamp: event as i64, id: EventId::from_bytes([0; 32]) };
+            let whole_for = urgent_for | bits(&|it| it.0.contains(&event));
+            Wanted { event: Position::new(event), key, whole_for, urgent_for }
+        });
+        wanted.filter(|it| it.whole_for != 0).collect()
+    }
+
+    fn has(list: &List, events: Range<usize>) -> bool {
+        events.map(Position::new).all(|it| list.events.contains(&it))
+    }
+
+    #[test]
+    fn a_long_move_is_made_safe_and_crowds_out_neither_a_short_one_nor_a_loose_event() {
+        let wanted =
+            wanted(&[(9990..10_000, 0..0), (2000..10_000, 0..200), (9900..10_000, 300..310)]);
+        let others = [Position::new(15_000)];
+        let list =
+            List::of_round(&Candidates { wanted: &wanted, required: &[], others: &others }, |_| {
+                100
+            });
+        assert_eq!(list.events.len(), MAX_LISTED);
+        assert!(
+            [9900..10_000, 0..200, 300..310, 15_000..15_001].into_iter().all(|it| has(&list, it))
+        );
+    }
+
+    #[test]
+    fn wished_bases_cannot_keep_the_first_from_being_safe() {
+        let wanted = wanted(&[(2000..10_000, 0..256), (300..800, 0..0)]);
+        assert!(has(
+            &List::of_round(&Candidates { wanted: &wanted, ..Candidates::default() }, |_| 1),
+            0..256
+        ));
+    }
+
+    #[test]
+    fn large_events_shorten_a_list_but_for_those_that_make_it_safe() {
+        let wanted = wanted(&[(100..200, 0..20)]);
+        let candidates = Candidates { wanted: &wanted, ..Candidates::default() };
+        let list =
+            List::of_round(&candidates, |it| if it < Position::new(20) { 0 } else { 60_000 });
+        assert!(has(&list, 0..20) && has(&list, 198..200) && list.events.len() == 22);
+        assert!(has(&List::of_round(&candidates, |_| 60_000), 0..20));
+    }
+
+    #[test]
+    fn pages_cover_a_move_exactly_once() {
+        for size in [1, 700, 65_000] {
+            let (wanted, mut until, mut seen) = (wanted(&[(1000..2500, 5..9)]), None, Vec::new());
+            loop {
+                let (list, span) = List::of_page(&wanted, until, |_| size);
+                let in_span = wanted.iter().filter(|it| span.contains(it.key)).map(|it| it.event);
+                assert_eq!((span.until, &list.events), (until, &in_span.collect()));
+                seen.extend(list.events);
+                until = span.from;
+                if until.is_none() {
+                    break;
+                }
+            }
+            assert_eq!(seen.len(), wanted.len());
+        }
+    }
+}

@@ -4,6 +4,8 @@
 //! round to round, each of which starts where the one before has ended. For a member that has fallen off that chain,
 //! the feeder wishes for its heads, or puts a question of its own.
 
+#[cfg(test)]
+pub(super) mod bench;
 mod kept;
 mod places;
 #[cfg(test)]
@@ -373,7 +375,7 @@ impl<C: Clone> Feeder<C> {
     fn propose(&mut self, now: Time, may_retry: bool) {
         let waited =
             |it: &Member| now.since(it.offered_at.max(it.current_at).unwrap_or(it.subscribed_at));
-        let is_new = |it: &Member| it.offered_at.is_none() && it.current_at.is_none();
+        let is_new = |it: &Member| it.offered_at.is_none();
         let is_unmet = |it: &Member| {
             let is_current =
                 self.newest.as_ref().is_some_and(|newest| newest.question.heads == *it.heads());

@@ -184,3 +184,62 @@ impl Messages {
         Ok(Some(message))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::feed::feeder::bench::{Bench, base};
+
+    fn update() -> Message {
+        let bench = Bench::new(1);
+        let question = bench.question(7, &[base(3), base(4)], &[]);
+        let answer = |name| SignedAnswer::clone(&bench.answer(name, &question));
+        let (answers, own) = (vec![answer("a"), answer("b")], answer("feeder"));
+        let (power_levels, copies) = (vec![5; 300], vec![6; 9]);
+        let shared = Shared {
+            question: Question::clone(&question),
+            own,
+            power_levels,
+            unmerged: 700,
+            copies,
+        };
+        Message::Update(Box::new(Update { answers, shared }))
+    }
+
+    #[test]
+    fn every_kind_of_message_comes_out_whole_however_the_stream_is_cut() {
+        let sent = [
+            update(),
+            Message::Heartbeat,
+            Message::TooFewWitnesses,
+            Message::RestWhenQuiet,
+            Message::HasPolicy,
+        ];
+        let stream = Vec::from_iter(sent.iter().flat_map(Message::to_bytes));
+        for size in [1, 3, 100, 10_000] {
+            let (mut messages, mut read) = (Messages::default(), Vec::new());
+            for piece in stream.chunks(size) {
+                messages.push(piece);
+                read.extend(std::iter::from_fn(|| messages.pop().unwrap()));
+            }
+            assert_eq!(read, sent);
+        }
+    }
+
+    #[test]
+    fn a_header_and_the_shared_part_make_an_update() {
+        let Message::Update(it) = update() else { unreachable!() };
+        let shared = it.shared.to_bytes();
+        assert_eq!(
+            [Message::header(it.answers.iter(), shared.len()), shared].concat(),
+            update().to_bytes()
+        );
+    }
+
+    #[test]
+    fn a_message_that_is_too_large_is_refused_before_it_has_come() {
+        let mut messages = Messages::default();
+        messages.push(&Message::header([].iter(), MAX_BYTES));
+        assert!(messages.pop().is_err());
+    }
+}
