@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use axum::response::IntoResponse;
 use parking_lot::Mutex;
-use roomstate_certificate::steps::Draft;
-use roomstate_event::SigningKey;
+use roomstate_certificate::marks::Word;
+use roomstate_certificate::{Claim, Hash};
 use roomstate_lab::misbehave::Conduct;
-use roomstate_protocol::feed::wire::{Message, Update};
+use roomstate_protocol::feed::updates::{Message, Shared, Update};
 use serde_json::{Value, json};
 
+use crate::forging::{ALL_WAYS, Forger, Lies};
 use crate::harness::{Node, eventually};
 use crate::members::assert_verifies;
 use crate::rogue::{Cast, Rogue, room_of};
@@ -29,24 +30,16 @@ impl Victim {
         prepare(&cast.rogues[0]);
         let node = cast.newcomer(&witnesses(&cast), 2);
         cast.join(&node, &[&cast.rogues[0].name], "verified");
-        eventually(|| !cast.rogues[0].script.asked("feed").is_empty());
+        eventually(|| !cast.rogues[0].script.asked("updates").is_empty());
         Self { cast, node }
     }
 
     /// The victim of a feeder that changes every update.
-    fn of_forger(forge: fn(&SigningKey, &mut Update)) -> Self {
-        Self::of(|rogue| {
-            let key = rogue.server().signing_key().clone();
-            rogue.on("feed", move |exchange| {
-                let key = key.clone();
-                exchange.feed(move |mut message| {
-                    if let Message::Update(_, update) = &mut message {
-                        forge(&key, update);
-                    }
-                    message
-                })
-            });
-        })
+    fn of_forger(forge: fn(&Forger, &mut Update)) -> Self {
+        let lies = Lies::default();
+        let victim = Self::of(|rogue| lies.in_updates(rogue, ALL_WAYS, forge));
+        eventually(|| lies.count() > 0);
+        victim
     }
 
     fn state(&self) -> Value {
@@ -87,34 +80,63 @@ fn witnesses(cast: &Cast) -> [&String; 3] {
     [&cast.honest[0].name, &cast.honest[1].name, &cast.rogues[1].name]
 }
 
+/// The feeder signs a false state, and puts it into its witnesses' mouths.
 #[test]
 fn a_member_leaves_a_feeder_that_forges_states() {
-    let victim = Victim::of_forger(|key, update| {
-        let mut draft = Draft::from_bytes(&update.certificate).unwrap().0;
-        draft.finding.entries += 1;
-        update.certificate = draft.sign(key);
+    let victim = Victim::of_forger(|forger, Update { answers, shared }| {
+        for signed in answers.iter_mut().chain([&mut shared.own]) {
+            if let Word::Statement(word) = &mut signed.answer.word
+                && let Claim::Resolution { roots, .. } = &mut word.statement.claim
+            {
+                (roots.state, roots.entries) = (Hash([7; 32]), roots.entries + 1);
+            }
+        }
+        sign_own_word(forger, shared);
+        answers.push(shared.own.clone());
     });
     victim.assert_finds_an_honest_feeder();
 }
 
 #[test]
+fn a_member_takes_no_number_of_entries_from_its_feeder() {
+    let victim = Victim::of_forger(|forger, Update { shared, .. }| {
+        if let Word::Statement(word) = &mut shared.own.answer.word
+            && let Claim::Resolution { roots, .. } = &mut word.statement.claim
+        {
+            roots.entries += 1;
+        }
+        sign_own_word(forger, shared);
+    });
+    victim.assert_follows("late");
+    assert_verifies(&victim.node, &witnesses(&victim.cast), &victim.state());
+}
+
+fn sign_own_word(forger: &Forger, shared: &mut Shared) {
+    forger.resign(&shared.question, &mut shared.own, |_, own| {
+        if let Word::Statement(word) = &mut own.word {
+            *word = word.statement.clone().sign(forger.key());
+        }
+    });
+}
+
+#[test]
 fn a_member_leaves_a_feeder_that_changes_events() {
     let victim = Victim::of_forger(|_, update| {
-        update.frame.iter_mut().step_by(61).for_each(|byte| *byte ^= 1);
+        update.shared.copies.iter_mut().step_by(61).for_each(|byte| *byte ^= 1);
     });
     victim.assert_finds_an_honest_feeder();
 }
 
 #[test]
 fn a_member_leaves_a_feeder_that_withholds_everything_but_heartbeats() {
-    let victim = Victim::of(|rogue| rogue.on("feed", |it| it.feed(|_| Message::Heartbeat)));
+    let victim = Victim::of(|rogue| rogue.on("updates", |it| it.feed(|_| Message::Heartbeat)));
     victim.assert_finds_an_honest_feeder();
 }
 
 #[test]
 fn a_member_leaves_a_feeder_that_repeats_one_true_update() {
     let victim = Victim::of(|rogue| {
-        rogue.on("feed", |exchange| {
+        rogue.on("updates", |exchange| {
             let mut first = None;
             exchange.feed(move |message| match message {
                 Message::Heartbeat => message,
@@ -130,7 +152,7 @@ fn a_member_takes_no_heads_older_than_those_it_gave_before_a_restart() {
     let recorded = Arc::<Mutex<Vec<Message>>>::default();
     let record = recorded.clone();
     let mut victim = Victim::of(|rogue| {
-        rogue.on("feed", move |exchange| {
+        rogue.on("updates", move |exchange| {
             let record = record.clone();
             exchange.feed(move |message| {
                 record
@@ -150,7 +172,7 @@ fn a_member_takes_no_heads_older_than_those_it_gave_before_a_restart() {
     let replayed = Arc::new(Mutex::new(0));
     for rogue in &victim.cast.rogues {
         let (old, replayed) = (old.clone(), replayed.clone());
-        rogue.on("feed", move |exchange| {
+        rogue.on("updates", move |exchange| {
             let (old, replayed) = (old.clone(), replayed.clone());
             exchange.feed(move |_| {
                 *replayed.lock() += 1;

@@ -26,6 +26,7 @@ mod explaining;
 mod extremities;
 mod federating;
 mod feeding;
+mod forging;
 mod gate;
 mod handing_back;
 mod handing_over;

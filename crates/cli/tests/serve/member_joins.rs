@@ -738,7 +738,7 @@ fn a_membership_does_not_end_if_a_user_joins_while_its_last_page_is_fetched() {
     for rogue in &cast.rogues {
         let released = released.clone();
         rogue.script.start_over();
-        rogue.on("page", move |exchange| {
+        rogue.on("marked", move |exchange| {
             let mut released = released.clone();
             async move {
                 drop(released.wait_for(|it| *it).await);
@@ -751,7 +751,7 @@ fn a_membership_does_not_end_if_a_user_joins_while_its_last_page_is_fetched() {
         node.post(&cast.path("membership"), &body.to_string()).status
     };
     eventually(|| set("new", "leave") == 200);
-    eventually(|| cast.rogues.iter().any(|it| !it.script.asked("page").is_empty()));
+    eventually(|| cast.rogues.iter().any(|it| !it.script.asked("marked").is_empty()));
 
     let join = json!({"user": node.user("second"), "via": via, "until": "verified"}).to_string();
     let join = || node.post(&cast.path("join?stream=false"), &join);

@@ -4,18 +4,18 @@
 use std::fs;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use axum::response::IntoResponse;
-use roomstate_certificate::frame::Age;
 use roomstate_event::{EventId, Pdu};
-use roomstate_lab::loopback::copy_folder;
-use roomstate_node::{LiveRoom, Priority};
-use roomstate_protocol::feed::wire::PageRequest;
+use roomstate_lab::loopback::{Network, copy_folder};
+use roomstate_node::Priority;
 use roomstate_store::Database;
 use roomstate_store::tables;
 use serde_json::{Value, json};
 
-use crate::federating::metric;
+use crate::federating::{metric, through};
+use crate::forging::Lies;
 use crate::harness::{BINARY, Node, block_on, eventually, room_path};
 use crate::members::{Harbor, event_id};
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
@@ -72,28 +72,10 @@ fn a_member_hands_on_no_history_that_does_not_hold() {
     member.get(answer["history"].as_str().unwrap()).assert_error(503, "M_UNKNOWN");
 }
 
-/// From now on, the rogue's pages have this event whole.
-fn ignore_the_redaction_of(rogue: &Rogue, whole: Arc<Pdu>) {
-    let room = rogue.server().rooms().remove(0);
-    rogue.on("page", move |exchange| {
-        let page: PageRequest = serde_json::from_slice(&exchange.asked.body).unwrap();
-        let (room, whole) = (room.clone(), whole.clone());
-        let pack = move |room: &mut LiveRoom| {
-            let mut events = Vec::new();
-            for position in room.events_between(&page.from, &page.held, 3, usize::MAX) {
-                let event = room.event_at(position)?;
-                events.push(if event.id() == whole.id() { Pdu::clone(&whole) } else { event });
-            }
-            Ok(room.pack_frame(&page.heads, events, Age::Old)?)
-        };
-        async move { room.run(Priority::Live, pack).await.unwrap_or_default().into_response() }
-    });
-}
-
 #[test]
 fn a_member_erases_a_target_that_comes_after_its_redaction() {
-    let cast = Cast::new(room_of(20), 1, &[None, None]);
-    let (host, witnesses) = (&cast.honest[0], [&cast.rogues[0].name, &cast.rogues[1].name]);
+    let cast = Cast::new(room_of(20), 1, &[None, None, None]);
+    let (host, witnesses) = (&cast.honest[0], [&cast.rogues[1].name, &cast.rogues[2].name]);
     let send = |kind: &str, content: Value| {
         let event = json!({"sender": host.user("ada"), "type": kind, "content": content});
         let event = host.post(&cast.path("send"), &event.to_string()).json["event"].to_string();
@@ -101,16 +83,26 @@ fn a_member_erases_a_target_that_comes_after_its_redaction() {
     };
     let join = json!({"user_id": host.user("ada"), "membership": "join"}).to_string();
     assert_eq!(host.post(&cast.path("membership"), &join).status, 200);
-    let mut member = cast.newcomer(&witnesses, 2);
-    cast.join(&member, &[&host.name], "verified");
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let member = witnesses.iter().fold(Node::new(), |node, name| node.with("--witness", name));
+    let mut member = through(&network, member.with_keys(&cast.room.servers.keys())).started();
+    network.split([host.name.as_str()]);
+    cast.join(&member, &[&cast.rogues[0].name], "verified");
     eventually(|| member.get(&cast.path("state")).status == 200);
 
-    // More than a frame holds, so the member gets the redaction first, and its target in a gap.
+    // The residents hand the target out only after its redaction, and then whole.
     member.kill();
     let target = Arc::new(send("m.room.message", json!({"body": SECRET})));
     (0..10).for_each(|_| drop(send("m.room.message", json!({"body": "x".repeat(50_000)}))));
     let redaction = send("m.room.redaction", json!({"redacts": target.id()}));
-    cast.rogues.iter().for_each(|rogue| ignore_the_redaction_of(rogue, target.clone()));
+    let (lies, is_due) = (Lies::default(), Arc::new(AtomicBool::new(false)));
+    for rogue in &cast.rogues {
+        let (whole, is_due) = (target.clone(), is_due.clone());
+        lies.in_copies(rogue, move |copy| match copy.id() == whole.id() {
+            true => is_due.load(Ordering::SeqCst).then(|| Pdu::clone(&whole)),
+            false => Some(copy),
+        });
+    }
     let (id, count) = (redaction.id(), |it: &Rogue| it.server().rooms()[0].summary().resolved);
     let has_all = |rogue: &Rogue| {
         let room = rogue.server().rooms().remove(0);
@@ -127,9 +119,13 @@ fn a_member_erases_a_target_that_comes_after_its_redaction() {
         let events = timeline().json["events"].as_array().cloned().unwrap_or_default();
         events.iter().any(|it| it["event_id"] == event.id().to_string())
     };
-    eventually(|| shows(&redaction) && shows(&target));
+    eventually(|| shows(&redaction));
+    assert!(!shows(&target));
+    let withheld = lies.count();
+    is_due.store(true, Ordering::SeqCst);
+    eventually(|| shows(&target));
     assert!(!has_secret(&timeline().bytes));
-    assert!(cast.rogues.iter().any(|rogue| !rogue.script.asked("page").is_empty()));
+    assert!(lies.count() > withheld);
     eventually(|| !disk_has_secret(&member));
 }
 

@@ -4,18 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use axum::response::IntoResponse;
 use parking_lot::Mutex;
-use roomstate_certificate::frame::Age;
+use roomstate_certificate::marks::{Question, Span};
 use roomstate_event::{EventId, Pdu, Template};
 use roomstate_lab::loopback::{Network, copy_folder};
-use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::Timers;
-use roomstate_protocol::feed::wire::{Message, PageRequest};
+use roomstate_protocol::feed::updates::Update;
 use roomstate_room::Position;
 use serde_json::{Value, json};
 
 use crate::federating::{import, metric, through};
+use crate::forging::{Forger, Lies, Way};
 use crate::harness::{Node, eventually, resolve};
 use crate::joining::last_status;
 use crate::members::{Harbor, Reader, event_id};
@@ -40,7 +39,7 @@ fn until_in_step(scene: &Scene, member: &Node) {
     });
 }
 
-/// Has a player say more than one frame holds, so that all before it comes in a gap.
+/// Has a player say more than one update holds, so that all before it comes in a gap.
 fn fill_a_frame(sketch: &mut Sketch, player: &Player, parent: EventId) -> EventId {
     let content = json!({"body": "x".repeat(50_000)});
     (0..7).fold(parent, |last, _| {
@@ -77,8 +76,12 @@ fn redactions_that_cite_no_power_levels_do_not_cost_a_member_a_request_each() {
     import(&scene.residents[0], &redactions);
     scene.converge();
     until_in_step(&scene, &member);
-    let pages = scene.residents.iter().map(|it| metric(it, r#"/page",status="200""#)).sum::<u64>();
-    assert!((1..REDACTIONS as u64 / 2).contains(&pages), "{pages} pages");
+    let answered = |endpoint: &str| {
+        let name = format!(r#"/{endpoint}",status="200""#);
+        scene.residents.iter().map(|it| metric(it, &name)).sum::<u64>()
+    };
+    let pages = answered("marked") + answered("events");
+    assert!(answered("updates") > 0 && pages < REDACTIONS as u64 / 2, "{pages} pages");
 }
 
 #[test]
@@ -141,9 +144,10 @@ fn a_resident_that_may_not_send_messages_leaves_a_crowd_unmerged_and_undoes_no_k
 
 /// Asks the first resident to witness a feed, so that it takes a member to depend on it.
 fn ask_as_feeder(scene: &Scene, player: &Player, head: EventId) {
-    let request =
-        player.server.client.post(&scene.residents[0].name, scene.remote_path("statement"));
-    let _ = player.server.fetch(request.json(&json!({"feed": {"heads": [head], "unmerged": []}})));
+    let (create, heads) = (scene.room_id.replace('!', "$").parse().unwrap(), vec![head]);
+    let question = Question { create, heads, bases: vec![], span: Span::ALL, events: vec![] };
+    let request = player.server.client.post(&scene.residents[0].name, scene.remote_path("marks"));
+    let _ = player.server.fetch(request.bytes(question.to_bytes()));
 }
 
 #[test]
@@ -602,7 +606,7 @@ fn a_witness_that_joins_the_room_after_a_feed_has_begun_stands_in_for_another() 
     Reader::new(&scene.room_id).until(&member, &scene.say(0).to_string());
 }
 
-/// A member that has been down while a user has said more than a frame holds.
+/// A member that has been down while a user has said more than an update holds.
 pub struct Gapped {
     pub cast: Cast,
     pub member: Node,
@@ -676,7 +680,8 @@ impl Gapped {
     }
 
     fn pages_asked(&self) -> usize {
-        self.cast.rogues.iter().map(|rogue| rogue.script.asked("page").len()).sum()
+        let asked = self.cast.rogues.iter().flat_map(|rogue| rogue.script.asked("marked"));
+        asked.filter(|it| Way::of(it) == Way::Page).count()
     }
 
     pub fn has_gap(&self) -> bool {
@@ -684,25 +689,35 @@ impl Gapped {
     }
 }
 
+/// What a page lists, and all that its base leads to.
+fn history(forger: &Forger, page: &Update) -> Vec<EventId> {
+    let (question, mut old) = (&page.shared.question, page.clone());
+    (old.shared.question.heads, old.shared.question.bases) = (question.bases[0].clone(), vec![vec![]]);
+    forger.added(&old).iter().map(|it| it.id).chain(question.events.iter().map(|it| it.id)).collect()
+}
+
 #[test]
 fn no_resident_can_end_a_gap_early_or_fill_it_with_history() {
-    let lies: [fn(&mut PageRequest); 2] = [|it| it.limit = 0, |it| it.held.clear()];
-    for lie in lies {
-        let mut it = Gapped::new(|rogue| {
-            let room = rogue.server().rooms().remove(0);
-            rogue.on("page", move |exchange| {
-                let mut page: PageRequest = serde_json::from_slice(&exchange.asked.body).unwrap();
-                lie(&mut page);
-                let pack = move |room: &mut LiveRoom| {
-                    let positions = room.events_between(&page.from, &page.held, page.limit, usize::MAX);
-                    let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();
-                    Ok(room.pack_frame(&page.heads, events?, Age::Old)?)
-                };
-                let room = room.clone();
-                async move { room.run(Priority::Live, pack).await.unwrap_or_default().into_response() }
-            });
-        });
-        eventually(|| it.pages_asked() >= 8 || !it.has_gap());
+    let forgeries: [fn(&Forger, &mut Update); 3] = [
+        |forger, page| {
+            page.shared.question.span.from = None;
+            forger.relist(page, []);
+        },
+        |forger, page| {
+            let history = history(forger, page);
+            forger.relist(page, history);
+        },
+        |forger, page| {
+            let (history, question) = (history(forger, page), &mut page.shared.question);
+            question.bases = vec![vec![question.create]];
+            forger.relist(page, history);
+        },
+    ];
+    for forge in forgeries {
+        let lies = Lies::default();
+        let mut it = Gapped::new(|rogue| lies.in_updates(rogue, &[Way::Page], forge));
+        eventually(|| lies.count() >= 8 || !it.has_gap());
+        assert_ne!(lies.count(), 0);
         it.cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
         eventually(|| !it.has_gap());
         it.said.iter().for_each(|id| it.reader.until(&it.member, id));
@@ -717,7 +732,7 @@ fn a_page_that_a_ban_overtakes_shows_none_of_the_banned_user_s_messages() {
     let is_held_up = Arc::new(AtomicBool::new(true));
     let mut it = Gapped::new(|rogue| {
         let is_held_up = is_held_up.clone();
-        rogue.on("page", move |exchange| {
+        rogue.on("marked", move |exchange| {
             let is_held_up = is_held_up.clone();
             exchange.changed(async move |_| {
                 while is_held_up.load(Ordering::Relaxed) {
@@ -767,21 +782,26 @@ fn side_by_side(cast: &Cast, count: usize) -> Vec<EventId> {
 fn a_feeder_cannot_show_events_again_that_have_left_the_timeline() {
     let cast = Cast::new(room_of(20), 1, &[None]);
     let (feeder, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
-    let (recorded, replays) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
-    let shared = (recorded.clone(), replays.clone());
-    feeder.on("feed", move |exchange| {
-        let ((recorded, replays), mut has_heads) = (shared.clone(), false);
-        exchange.feed(move |message| {
-            has_heads |= matches!(message, Message::Update(..));
-            match message {
-                Message::Unmerged(..) => recorded.lock().push(message.clone()),
-                Message::Heartbeat if has_heads && replays.load(Ordering::Relaxed) => {
-                    return recorded.lock().pop().unwrap_or(message);
-                }
-                _ => {}
+    let (recorded, replays) = (Arc::new(Mutex::new(Vec::<Update>::new())), Arc::new(AtomicBool::new(false)));
+    let (lies, shared) = (Lies::default(), (recorded.clone(), replays.clone()));
+    lies.in_updates(feeder, &[Way::Feed], move |forger, update| {
+        let ((recorded, replays), marks) = (&shared, &update.shared.own.answer.marks);
+        if !replays.load(Ordering::Relaxed) {
+            let has_loose = marks.iter().flatten().any(|it| !it.is_in);
+            return recorded.lock().extend(has_loose.then(|| update.clone()));
+        }
+        // First it lists all their events in a new question, and then it repeats the first of those updates.
+        let mut recorded = recorded.lock();
+        match recorded.len() {
+            0 => {}
+            1 => *update = recorded.remove(0),
+            _ => {
+                let listed = recorded.iter().chain([&*update]).flat_map(|it| &it.shared.question.events);
+                let list = Vec::from_iter(listed.map(|it| it.id));
+                recorded.truncate(1);
+                forger.relist(update, list);
             }
-            message
-        })
+        }
     });
     let member = Node::new().with("--witness", &cast.honest[0].name);
     let member = member.with("--set", "limits.timeline_events=220");
@@ -805,9 +825,10 @@ fn a_feeder_cannot_show_events_again_that_have_left_the_timeline() {
     reader.until(&member, &say());
     assert_eq!(reader.bodies().len(), 200);
 
-    assert!(!recorded.lock().is_empty());
+    let first = recorded.lock()[0].clone();
+    recorded.lock().push(first);
     replays.store(true, Ordering::Relaxed);
-    eventually(|| recorded.lock().is_empty());
+    eventually(|| lies.count() == 2);
     reader.until(&member, &say());
     assert_eq!(reader.bodies().len(), 200);
 }
@@ -820,7 +841,7 @@ fn a_member_whose_witness_falls_silent_right_after_telling_of_a_kick_still_shows
     cast.join(&member, &[&cast.honest[0].name], "verified");
     eventually(|| member.get(&cast.path("state")).json["member"]["unconfirmed"] == 0);
     let (has_told, refused) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
-    for endpoint in ["place", "statement"] {
+    for endpoint in ["place", "statement", "marks"] {
         let shared = (has_told.clone(), refused.clone());
         witness.on(endpoint, move |exchange| {
             let (has_told, refused) = shared.clone();

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use axum::Router;
 use axum::response::IntoResponse;
 use axum::routing::post;
-use roomstate_certificate::frame;
-use roomstate_certificate::steps::Draft;
+use roomstate_certificate::RoomRef;
+use roomstate_certificate::marks::MAX_LISTED;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, Request, escape};
 use roomstate_protocol::Timers;
-use roomstate_protocol::feed::wire::{Message, Messages, Update};
+use roomstate_protocol::feed::updates::{Events, Message, Messages, Update};
 use roomstate_protocol::sync::wire::pack_ids;
 use roomstate_room::Position;
 use serde_json::{Value, json};
@@ -32,14 +32,14 @@ pub fn request(scene: &Scene, server: &Stranger, endpoint: &str, body: &Value) -
 
 /// The first update of a feed, unless that is refused or ends.
 fn first_update(scene: &Scene, server: &Stranger, subscription: &Value) -> Option<Update> {
-    let request = request(scene, server, "feed", subscription);
+    let request = request(scene, server, "updates", subscription);
     server.runtime.block_on(async {
         let (mut response, mut messages) = (request.send().await.ok()?, Messages::default());
         loop {
             messages.push(&response.chunk().await.ok()??);
             while let Some(message) = messages.pop().unwrap() {
-                if let Message::Update(_, update) = message {
-                    return Some(update);
+                if let Message::Update(update) = message {
+                    return Some(*update);
                 }
             }
         }
@@ -47,15 +47,29 @@ fn first_update(scene: &Scene, server: &Stranger, subscription: &Value) -> Optio
 }
 
 fn events_of(scene: &Scene, update: &Update) -> Vec<EventId> {
-    let Draft { finding, plan, .. } = Draft::from_bytes(&update.certificate).unwrap().0;
-    let create = &scene.sketch(0).room.event_at(Position::FIRST).unwrap();
-    let context = frame::Context { create, state_hash: finding.state_hash, age: frame::Age::New };
-    let frame = frame::verify(&update.frame, context, plan.anchors[0].claim.links()).unwrap();
-    frame.events.iter().map(|event| event.pdu.id()).collect()
+    let create = scene.sketch(0).room.event_at(Position::FIRST).unwrap();
+    update.shared.copies(&RoomRef::of(&create)).unwrap().iter().map(Pdu::id).collect()
 }
 
 fn subscription(held: EventId, witnesses: &[&String]) -> Value {
-    json!({"join": held, "held": [held], "witnesses": witnesses, "threshold": 1})
+    json!({"join": held, "bases": [{"heads": [held]}], "witnesses": witnesses, "threshold": 1})
+}
+
+/// The body of `marked`, which has no witness asked.
+pub fn marked(heads: &[EventId], subject: Value) -> Value {
+    json!({"heads": heads, "subject": subject, "witnesses": [], "threshold": 0})
+}
+
+pub fn page(base: &[EventId]) -> Value {
+    json!({"page": {"base": base, "until": null}})
+}
+
+pub fn pending(base: &[EventId], events: &[EventId]) -> Value {
+    json!({"pending": [{"heads": base, "events": events}]})
+}
+
+fn ancestors(from: &[EventId], held: &[EventId], limit: usize) -> Value {
+    json!({"ancestors": {"from": from, "held": held, "limit": limit}})
 }
 
 fn has_secret(bytes: &[u8]) -> bool {
@@ -63,7 +77,7 @@ fn has_secret(bytes: &[u8]) -> bool {
 }
 
 #[test]
-fn hidden_history_is_in_no_frame_or_page() {
+fn hidden_history_is_in_no_update_or_page() {
     let scene = Scene::new(2);
     let hidden = scene.send(0, VISIBILITY, Some(""), json!({"history_visibility": "joined"}));
     let secret = scene.say(0);
@@ -73,20 +87,28 @@ fn hidden_history_is_in_no_frame_or_page() {
     assert!(events_of(&scene, &update).contains(&secret));
     assert!(!has_secret(&update.to_bytes()));
 
-    let page = |id: EventId| {
-        let body = json!({"from": [id], "held": [], "heads": [id], "limit": 1});
-        player.server.bytes(request(&scene, &player.server, "page", &body)).unwrap()
+    let reveal = |base: EventId, id: EventId| {
+        let requests = [
+            ("events", ancestors(&[id], &[], 1)),
+            ("events", json!({"ids": [id]})),
+            ("marked", marked(&[id], page(&[base]))),
+            ("marked", marked(&[id], pending(&[base], &[id]))),
+        ];
+        requests.map(|(endpoint, body)| {
+            has_secret(&player.server.bytes(request(&scene, &player.server, endpoint, &body)).unwrap())
+        })
     };
-    assert!(!has_secret(&page(secret)) && has_secret(&page(scene.say(0))));
+    assert_eq!(reveal(hidden, secret), [false; 4]);
+    assert_eq!(reveal(secret, scene.say(0)), [true; 4]);
 }
 
 #[test]
-fn a_backlog_does_not_crowd_the_new_messages_out_of_a_frame() {
+fn a_backlog_does_not_crowd_the_new_messages_out_of_an_update() {
     let scene = Scene::new(2);
     let player = scene.add_player();
     let mut sketch = scene.sketch(0);
     let fork = sketch.head();
-    let far = sketch.messages(&player, fork, frame::MAX_EVENTS);
+    let far = sketch.messages(&player, fork, MAX_LISTED);
     std::thread::sleep(Timers::DEFAULT.feed.member_stale + Timers::DEFAULT.feed.feed_round);
     let held = scene.say(0);
     let new = scene.say(0);
@@ -112,10 +134,13 @@ fn neither_a_stranger_nor_a_banned_server_reads_by_the_endpoints_for_members() {
         [&player.server, &stranger].into_iter().flat_map(|it| later.map(|id| (it, id)))
     {
         for (endpoint, body) in [
-            ("feed", subscription(ban, &[])),
-            ("page", json!({"from": [late], "held": [], "heads": [ban], "limit": 9})),
-            ("page", json!({"from": [ban], "held": [], "heads": [ban, late], "limit": 9})),
-            ("page", json!({"from": [late], "held": [], "heads": [], "limit": 9})),
+            ("updates", subscription(ban, &[])),
+            ("marked", marked(&[late], page(&[ban]))),
+            ("marked", marked(&[ban], page(&[late]))),
+            ("marked", marked(&[ban], pending(&[ban], &[late]))),
+            ("marked", marked(&[], pending(&[ban], &[late]))),
+            ("events", ancestors(&[late], &[], 9)),
+            ("events", ancestors(&[ban, late], &[], 9)),
             ("chunks", json!({"at": {"heads": [late]}, "ranges": [""]})),
             ("chunks", json!({"at": {"event": late}, "ranges": [""]})),
             ("chunks", json!({"at": {"heads": []}, "ranges": [""]})),
@@ -125,6 +150,8 @@ fn neither_a_stranger_nor_a_banned_server_reads_by_the_endpoints_for_members() {
         ] {
             assert!(!server.is_answered(request(&scene, server, endpoint, &body)), "{body}");
         }
+        let by_id = server.bytes(request(&scene, server, "events", &json!({"ids": [late]})));
+        assert!(by_id.is_none_or(|it| it == Events::default().to_bytes()));
     }
     let place = |server| request(&scene, server, "place", &json!({"join": later[1]}));
     assert_eq!(player.server.ask(place(&player.server)), Ok(json!({"removed": [ban]})));
@@ -141,10 +168,12 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
     let mut requests = Vec::new();
     for (one, other) in lists.iter().flat_map(|one| lists.iter().map(move |it| (one, it))) {
         requests.push(("changes", json!({"from": one, "to": other})));
-        for (held, limit) in [(json!([unknown]), 0), (json!(other), usize::MAX)] {
-            requests
-                .push(("page", json!({"from": one, "held": held, "heads": other, "limit": limit})));
+        for (held, limit) in [(&[unknown][..], 0), (other, usize::MAX)] {
+            requests.push(("events", ancestors(one, held, limit)));
+            requests.push(("marked", marked(one, page(held))));
+            requests.push(("marked", marked(one, pending(held, other))));
         }
+        requests.push(("events", json!({"ids": one})));
     }
     for range in ["", "2", "é", &"1".repeat(255), &"0".repeat(256), &"1".repeat(257)] {
         for at in [json!({"event": create}), json!({"heads": [create]}), json!({"event": last})] {
@@ -167,8 +196,8 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
     for held in lists {
         let witnesses = ["", "[", &server.name];
         let body =
-            json!({"join": last, "held": held, "witnesses": witnesses, "threshold": usize::MAX});
-        assert!(server.is_answered(request(&scene, server, "feed", &body)));
+            json!({"join": last, "bases": [{"heads": held}], "witnesses": witnesses, "threshold": usize::MAX});
+        assert!(server.is_answered(request(&scene, server, "updates", &body)));
         let honest = subscription(last, &[&scene.residents[1].name]);
         first_update(&scene, &scene.add_player().server, &honest).unwrap();
     }
@@ -187,8 +216,8 @@ fn a_reader_of_a_world_readable_room_cannot_have_a_third_party_questioned() {
     let routes = Router::new().route("/_roomstate/v1/rooms/{room}/statement", post(count));
     let (bystander, onlooker) = (Stranger::serving(routes), Stranger::serving(Router::new()));
     let (reader, naming) = (scene.add_player().server, subscription(open, &[&bystander.name]));
-    assert!(!onlooker.is_answered(request(&scene, &onlooker, "feed", &naming)));
-    let feed = request(&scene, &reader, "feed", &naming);
+    assert!(!onlooker.is_answered(request(&scene, &onlooker, "updates", &naming)));
+    let feed = request(&scene, &reader, "updates", &naming);
     let _open = reader.runtime.block_on(feed.send()).unwrap();
     // Each of these takes a round, in which the witnesses of all members are asked.
     let (other, honest) = (scene.add_player(), subscription(open, &[&scene.residents[1].name]));
@@ -197,7 +226,7 @@ fn a_reader_of_a_world_readable_room_cannot_have_a_third_party_questioned() {
 }
 
 #[test]
-fn members_that_ask_for_old_heads_in_pairs_pay_for_their_frames() {
+fn members_that_ask_for_old_heads_in_pairs_pay_for_their_updates() {
     let mut scene = Scene::new(2);
     let (players, old) = ([scene.add_player(), scene.add_player()], scene.say(0));
     let mut sketch = scene.sketch(0);
@@ -210,7 +239,7 @@ fn members_that_ask_for_old_heads_in_pairs_pay_for_their_frames() {
     let body = subscription(old, &[&scene.residents[1].name]);
     for _ in 0..12 {
         let feeds = [one, other].map(|it| {
-            it.server.runtime.block_on(request(&scene, &it.server, "feed", &body).send())
+            it.server.runtime.block_on(request(&scene, &it.server, "updates", &body).send())
         });
         if feeds.iter().all(Result::is_err) {
             return assert_ne!(metric(&scene.residents[0], "over_budget"), 0);
@@ -256,7 +285,7 @@ fn a_member_pays_for_the_questions_to_its_witnesses() {
     while metric(&scene.residents[0], "over_budget") == 0 {
         let asked = metric(&scene.residents[0], "feed_questions");
         assert!(asked < 1000, "{asked} questions were free");
-        let feed = server.runtime.block_on(request(&scene, server, "feed", &body).send());
+        let feed = server.runtime.block_on(request(&scene, server, "updates", &body).send());
         eventually(|| feed.is_err() || metric(&scene.residents[0], "feed_questions") > asked);
     }
 }
@@ -329,7 +358,7 @@ fn a_member_gives_its_messages_to_no_server_that_cannot_show_that_it_reads_the_r
     let cast = Cast::new(room_of(20), 3, &[None]);
     let (node, rogue) = (cast.newcomer(&[&cast.honest[0].name], 1), &cast.rogues[0]);
     // It is like a banned resident: it has taken the join, and can prove nothing since.
-    rogue.on("feed", async |_| crate::settling::not_now());
+    rogue.on("updates", async |_| crate::settling::not_now());
     cast.join(&node, &[&rogue.name], "verified");
     eventually(|| {
         let member = standing(&cast, &node);
@@ -344,10 +373,10 @@ fn a_server_that_sends_only_heartbeats_gets_no_message_of_a_member() {
     let cast = Cast::new(room_of(20), 0, &[None; 3]);
     let [witness, contact, idler] = &cast.rogues[..] else { panic!() };
     let is_idler_s_turn = Arc::new(AtomicBool::new(false));
-    witness.on("feed", async |_| crate::settling::not_now());
-    idler.on("feed", |exchange| exchange.feed(|_| Message::Heartbeat));
+    witness.on("updates", async |_| crate::settling::not_now());
+    idler.on("updates", |exchange| exchange.feed(|_| Message::Heartbeat));
     let has_ended = is_idler_s_turn.clone();
-    contact.on("feed", move |exchange| exchange.feed_until(has_ended.clone()));
+    contact.on("updates", move |exchange| exchange.feed_until(has_ended.clone()));
     let node = cast.newcomer(&[&witness.name], 1);
     cast.join(&node, &[&contact.name, &idler.name], "verified");
     eventually(|| standing(&cast, &node)["feeder"] == contact.name);
@@ -455,7 +484,7 @@ fn a_kicked_moderator_s_backdated_redaction_erases_nothing_in_a_member_s_gap() {
     let (mut sketch, kick) = (scene.sketch(0), scene.set_membership(0, &player.user, "leave"));
     eventually(|| copy_of(&node, kick).is_some() && copy_of(&node, target).is_some());
 
-    // More follows the redaction than one frame holds.
+    // More follows the redaction than one update holds.
     let content = json!({"redacts": target});
     let redaction = sketch.write(&player, &[target], ("m.room.redaction", None), content);
     sketch.messages(&player, redaction, 400);

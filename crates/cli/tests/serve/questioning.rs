@@ -1,10 +1,12 @@
 //! Strangers who ask a witness more costly questions than it has time for.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::Router;
+use roomstate_certificate::marks::{self, Span};
 use roomstate_event::EventId;
-use roomstate_federation::escape;
+use roomstate_federation::{Client, Request, escape};
 use roomstate_protocol::witness::{Question, WitnessReply};
 
 use crate::harness::eventually;
@@ -25,20 +27,23 @@ fn witness(ancient_entries: usize) -> Cast {
     cast
 }
 
+fn post(cast: &Cast, client: &Client, endpoint: &str) -> Request {
+    let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(&cast.room.manifest.room_id));
+    client.post(&cast.honest[0].name, path)
+}
+
 fn ask(cast: &Cast, asker: &Stranger, question: &Question) -> Result<WitnessReply, String> {
-    let path = format!("/_roomstate/v1/rooms/{}/statement", escape(&cast.room.manifest.room_id));
-    let request = asker.client.post(&cast.honest[0].name, path).json(question);
+    let request = post(cast, &asker.client, "statement").json(question);
     let reply = asker.fetch(request).map_err(|it| it.to_string())?;
     Ok(WitnessReply::from_bytes(&reply).unwrap())
 }
 
 /// Asks ever new questions, several at a time, until one is refused for this reason.
-fn flood(cast: &Cast, reason: &str, question: impl Fn() -> Question + Sync) {
+fn flood(asker: &Stranger, reason: &str, question: impl Fn() -> Request + Sync) {
     let is_refused = AtomicBool::new(false);
-    let asker = Stranger::serving(Router::new());
     let keep_asking = || {
         eventually(|| {
-            let reply = ask(cast, &asker, &question());
+            let reply = asker.fetch(question()).map_err(|it| it.to_string());
             let refusal = reply.err().filter(|it| !it.contains("not resolved here"));
             assert!(refusal.iter().all(|it| it.contains(reason)), "{refusal:?}");
             is_refused.fetch_or(refusal.is_some(), Ordering::Relaxed)
@@ -56,10 +61,15 @@ fn feeds_get_only_a_share_of_a_witness_s_time_and_newcomers_are_answered_beyond_
     let cast = witness(32_768);
     let last = cast.room.events.len() - 1;
     let back = |_| last - rand::random_range(100..2500);
-    let heads = || ids(&cast, &Vec::from_iter((0..6).map(back).chain([last])));
-    flood(&cast, "merges for feeds are over their budget", || Question::Feed {
-        heads: heads(),
-        unmerged: Vec::new(),
+    let asker = Stranger::serving(Router::new());
+    let (create, keys) = (&cast.room.events[0], cast.room.servers.signing_keys());
+    let founder = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
+    let feeder = asker.as_another(founder.clone());
+    flood(&asker, "merges for feeds are over their budget", || {
+        let heads = BTreeSet::from_iter(ids(&cast, &Vec::from_iter((0..6).map(back).chain([last]))));
+        let (heads, bases, events) = (Vec::from_iter(heads), Vec::new(), Vec::new());
+        let question = marks::Question { create: create.id(), heads, bases, span: Span::ALL, events };
+        post(&cast, &feeder, "marks").bytes(question.to_bytes())
     });
     let question = Question::Heads(ids(&cast, &[last - 900, last]));
     ask(&cast, &Stranger::serving(Router::new()), &question).unwrap();
@@ -70,8 +80,9 @@ fn old_states_get_only_a_share_of_a_witness_s_time_and_are_answered_later() {
     let cast = witness(1000);
     let last = cast.room.events.len() - 1;
     let old = || Question::Heads(ids(&cast, &[rand::random_range(100..20_000)]));
-    flood(&cast, "so far back are over their budget", old);
     let asker = Stranger::serving(Router::new());
+    let request = || post(&cast, &asker.client, "statement").json(&old());
+    flood(&asker, "so far back are over their budget", request);
     ask(&cast, &asker, &Question::Heads(ids(&cast, &[last]))).unwrap();
     eventually(|| ask(&cast, &asker, &Question::Heads(ids(&cast, &[50, last]))).is_ok());
 }

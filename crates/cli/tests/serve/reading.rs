@@ -826,13 +826,14 @@ fn a_room_that_becomes_world_readable_keeps_its_earlier_messages_from_strangers(
         let requests = [
             server.client.get(name, format!("/_matrix/federation/v1/event/{id}")),
             post("packed").bytes(id.as_bytes().to_vec()),
-            post("page").json(&json!({"from": [id], "held": [], "heads": [id], "limit": 1})),
+            post("events").json(&json!({"ancestors": {"from": [id], "held": [], "limit": 1}})),
+            post("events").json(&json!({"ids": [id]})),
         ];
         requests.map(|it| server.bytes(it).unwrap().windows(6).any(|it| it == b"secret"))
     };
-    assert_eq!(reads(&member.server, private), [true; 3]);
-    assert_eq!(reads(&stranger, public), [true; 3]);
-    assert_eq!(reads(&stranger, private), [false; 3]);
+    assert_eq!(reads(&member.server, private), [true; 4]);
+    assert_eq!(reads(&stranger, public), [true; 4]);
+    assert_eq!(reads(&stranger, private), [false; 4]);
 }
 
 /// Whether the resident would authorise a player's join of a room that is restricted to the scene's.

@@ -57,8 +57,10 @@ fn a_member_does_not_deny_its_own_event_while_its_witnesses_lack_it() {
     let [contact, witness] = &cast.rogues[..] else { panic!() };
     let member = cast.newcomer(&[&witness.name], 1);
     let user = cast.join(&member, &[&contact.name], "verified")["user"].clone();
-    witness.on("statement", async |_| MatrixError::not_found("no such event").into_response());
-    witness.on("feed", async |_| not_now());
+    for endpoint in ["statement", "marks"] {
+        witness.on(endpoint, async |_| MatrixError::not_found("no such event").into_response());
+    }
+    witness.on("updates", async |_| not_now());
     witness.on("deliver", async |_| Json(json!({"saved": 64, "refusal": null})).into_response());
 
     let message = json!({"sender": user, "type": "m.room.message", "content": {}});

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_lab::loopback::{Embedded, copy_folder};
 use roomstate_lab::misbehave::{self, Conduct};
-use roomstate_protocol::feed::wire::{Message, Messages};
+use roomstate_protocol::feed::updates::{Message, Messages};
 use roomstate_room::Room;
 use roomstate_server::Server;
 use roomstate_testkit::generate::{GeneratedRoom, Recipe, Shape, generate};
@@ -34,6 +34,8 @@ pub struct Cast {
 pub struct Rogue {
     pub name: String,
     pub script: Arc<Script>,
+    /// The listing of its routes.
+    routes: String,
     server: Embedded,
     _home: Node,
 }
@@ -98,13 +100,14 @@ impl Cast {
     }
 
     fn start_rogue(&self, home: Node, conduct: Option<Conduct>, settings: &[String]) -> Rogue {
-        let script = Arc::<Script>::default();
+        let (script, mut listing) = (Arc::<Script>::default(), String::new());
         let server = Embedded::start(&home.name, &home.path("data"), settings, |server, routes| {
+            listing = format!("{routes:?}");
             let conduct = conduct.map(|conduct| misbehave::Args::new(conduct, self.lie_at()));
             let routes = conduct.into_iter().fold(routes, |routes, it| it.wrap(server, routes));
             routes.route_layer(from_fn_with_state(script.clone(), intercept))
         });
-        Rogue { name: home.name.clone(), script, server: server.unwrap(), _home: home }
+        Rogue { name: home.name.clone(), script, routes: listing, server: server.unwrap(), _home: home }
     }
 
     /// The membership that all liars leave out.
@@ -216,6 +219,8 @@ impl Rogue {
         endpoint: &'static str,
         trick: impl Fn(Exchange) -> Answer + Send + Sync + 'static,
     ) {
+        let is_routed = ["\"", "/"].iter().any(|it| self.routes.contains(&format!("/{endpoint}{it}")));
+        assert!(is_routed, "no request would meet a trick at {endpoint}");
         self.script.tricks.lock().push((endpoint, Arc::new(move |it| trick(it).boxed())));
     }
 

@@ -1,19 +1,20 @@
 //! A member ignores a redaction that evades a kick which a state reset has undone, however it comes.
-//! Nobody's word makes it ignore a rightful one.
+//! One witness's word does not make it ignore a rightful one.
 
-use axum::Json;
-use axum::response::IntoResponse;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roomstate_certificate::marks::{Answer, Judgement, Question};
 use roomstate_event::EventId;
-use roomstate_protocol::feed::wire::Shown;
 use serde_json::{Value, json};
 
+use crate::forging::{ALL_WAYS, Lies};
 use crate::harness::{Node, eventually};
 use crate::members::Reader;
-use crate::rogue::{Cast, room_of};
+use crate::rogue::{Cast, Rogue, room_of};
 use crate::scene::{POWER_LEVELS, Player, Scene};
-use crate::settling::not_now;
 
-/// A room with two moderators, and a member whose two witnesses and contact can be made to lie.
+/// A room with two moderators, and a member whose contact and witnesses can be made to lie. It needs two of those.
 struct Stage {
     cast: Cast,
     scene: Scene,
@@ -22,19 +23,26 @@ struct Stage {
     senior: Player,
     junior: Player,
     target: EventId,
+    redactions: Arc<Mutex<Vec<EventId>>>,
+    lies: Lies,
 }
 
 impl Stage {
     fn new() -> Self {
-        let mut cast = Cast::new(room_of(20), 1, &[None, None, None]);
+        Self::with_witnesses(2)
+    }
+
+    fn with_witnesses(count: usize) -> Self {
+        let mut cast = Cast::new(room_of(20), 1, &vec![None; 1 + count]);
         cast.set_state(POWER_LEVELS, json!({"users": {cast.honest[0].user("admin"): 200}}));
-        let member = cast.newcomer(&[&cast.rogues[0].name, &cast.rogues[1].name], 2);
-        cast.join(&member, &[&cast.rogues[2].name], "verified");
+        let member = cast.newcomer(&Vec::from_iter(cast.rogues[1..].iter().map(|it| &it.name)), 2);
+        cast.join(&member, &[&cast.rogues[0].name], "verified");
         let scene = Scene::around(cast.honest.remove(0), &cast.room.manifest.room_id);
         scene.set_membership(0, &scene.admin(0), "join");
         let [senior, junior] = [(); 2].map(|()| scene.add_player());
         let (reader, target) = (Reader::new(&scene.room_id), scene.say(0));
-        let mut stage = Self { cast, scene, member, reader, senior, junior, target };
+        let (redactions, lies) = Default::default();
+        let mut stage = Self { cast, scene, member, reader, senior, junior, target, redactions, lies };
         stage.set_senior_s_level(100);
         stage.target = stage.settle();
         stage
@@ -66,6 +74,7 @@ impl Stage {
     fn junior_sends(&self, parent: EventId, kind: &str, content: Value) -> EventId {
         let mut sketch = self.scene.sketch(0);
         let event = sketch.write(&self.junior, &[parent], (kind, None), content);
+        self.redactions.lock().extend((kind == "m.room.redaction").then_some(event));
         self.scene.deliver(0, &mut sketch);
         event
     }
@@ -94,39 +103,53 @@ impl Stage {
         event.json["content"] == json!({})
     }
 
-    /// The witnesses deny every redaction, or else they answer no such question.
-    fn spoil_witnesses(&self, lie: bool) {
-        for witness in &self.cast.rogues {
-            witness.on("shown", move |_| async move {
-                if lie { Json(["no"]).into_response() } else { not_now() }
+    /// From now on, these servers judge the junior moderator's redactions so, as witnesses and as feeders.
+    fn have_judged(&self, liars: &[Rogue], judgement: Judgement) {
+        let redactions = self.redactions.clone();
+        let lie = move |question: &Question, answer: &mut Answer| {
+            for (listed, mark) in question.events.iter().zip(&mut answer.marks) {
+                let is_judged = !listed.is_bare() && redactions.lock().contains(&listed.id);
+                mark.iter_mut().filter(|_| is_judged).for_each(|it| it.judgement = judgement);
+            }
+        };
+        for liar in liars {
+            let lie = lie.clone();
+            self.lies.in_marks(liar, lie.clone());
+            self.lies.in_updates(liar, ALL_WAYS, move |forger, update| {
+                forger.resign(&update.shared.question, &mut update.shared.own, &lie);
             });
         }
     }
+
+    fn have_all_judge(&self, judgement: Judgement) {
+        self.have_judged(&self.cast.rogues, judgement);
+    }
 }
 
-/// The junior moderator redacts on the event that `history` returns.
-fn assert_obeyed_whatever_the_witnesses_say(history: fn(&mut Stage) -> EventId) {
-    for lie in [true, false] {
-        let mut stage = Stage::new();
-        stage.spoil_witnesses(lie);
+/// The junior moderator redacts on the event that `history` returns. One of three witnesses denies it, or does not judge it.
+fn assert_obeyed_whatever_one_witness_says(history: fn(&mut Stage) -> EventId) {
+    for judgement in [Judgement::Hidden, Judgement::Wait] {
+        let mut stage = Stage::with_witnesses(3);
+        stage.have_judged(&stage.cast.rogues[1..2], judgement);
         let parent = history(&mut stage);
         stage.settle();
         stage.redact(parent);
-        assert!(stage.has_erased(), "{lie}");
+        assert!(stage.has_erased(), "{judgement:?}");
+        eventually(|| stage.lies.count() > 0);
     }
 }
 
 #[test]
-fn witnesses_have_no_say_on_a_moderator_who_has_joined_again() {
-    assert_obeyed_whatever_the_witnesses_say(|stage| {
+fn one_witness_has_no_say_on_a_moderator_who_has_joined_again() {
+    assert_obeyed_whatever_one_witness_says(|stage| {
         let join = stage.set_junior(&stage.junior, stage.kick(), "join");
         stage.set_junior(&stage.junior, join, "join")
     });
 }
 
 #[test]
-fn witnesses_have_no_say_on_a_moderator_who_has_joined_again_much_later() {
-    assert_obeyed_whatever_the_witnesses_say(|stage| {
+fn one_witness_has_no_say_on_a_moderator_who_has_joined_again_much_later() {
+    assert_obeyed_whatever_one_witness_says(|stage| {
         stage.kick();
         let (said, mut sketch) = (stage.settle(), stage.scene.sketch(0));
         let last = sketch.messages(&stage.senior, said, 4200);
@@ -136,8 +159,8 @@ fn witnesses_have_no_say_on_a_moderator_who_has_joined_again_much_later() {
 }
 
 #[test]
-fn witnesses_have_no_say_on_a_moderator_who_has_left_and_joined_after_a_reset() {
-    assert_obeyed_whatever_the_witnesses_say(|stage| {
+fn one_witness_has_no_say_on_a_moderator_who_has_left_and_joined_after_a_reset() {
+    assert_obeyed_whatever_one_witness_says(|stage| {
         let kick = stage.kick();
         stage.settle();
         stage.undo(kick);
@@ -148,8 +171,8 @@ fn witnesses_have_no_say_on_a_moderator_who_has_left_and_joined_after_a_reset() 
 }
 
 #[test]
-fn witnesses_have_no_say_on_a_kick_that_a_demoted_moderator_has_backdated() {
-    assert_obeyed_whatever_the_witnesses_say(|stage| {
+fn one_witness_has_no_say_on_a_kick_that_a_demoted_moderator_has_backdated() {
+    assert_obeyed_whatever_one_witness_says(|stage| {
         stage.set_senior_s_level(0);
         stage.settle();
         stage.kick();
@@ -159,10 +182,8 @@ fn witnesses_have_no_say_on_a_kick_that_a_demoted_moderator_has_backdated() {
 
 #[test]
 fn a_restart_does_not_make_a_member_obey_a_kicked_moderator() {
-    let mut stage = Stage::new();
-    for resident in &stage.cast.rogues {
-        resident.on("kicks", |_| async { Json(json!([])).into_response() });
-    }
+    let mut stage = Stage::with_witnesses(3);
+    stage.have_judged(&stage.cast.rogues[..2], Judgement::RedactsAny);
     stage.kick();
     stage.set_senior_s_level(0);
     stage.settle();
@@ -171,13 +192,14 @@ fn a_restart_does_not_make_a_member_obey_a_kicked_moderator() {
     stage.settle();
     stage.redact(stage.target);
     assert!(!stage.has_erased());
+    assert_ne!(stage.lies.count(), 0);
 }
 
 #[test]
 fn a_member_ignores_a_kicked_moderator_s_redaction_that_it_gets_before_the_kick() {
     let mut stage = Stage::new();
     stage.member.kill();
-    // No frame holds all these, so the kick comes in a gap.
+    // No update holds all these, so the kick may come after the redaction.
     let last = (0..7).fold(stage.undo(stage.kick()), |last, _| {
         stage.junior_sends(last, "m.room.message", json!({"body": "x".repeat(50_000)}))
     });
@@ -194,32 +216,27 @@ fn a_member_ignores_a_kicked_moderator_s_redaction_that_it_gets_before_the_kick(
 #[test]
 fn a_feed_goes_on_while_the_witnesses_do_not_judge_a_redaction() {
     let mut stage = Stage::new();
-    stage.spoil_witnesses(false);
+    stage.have_all_judge(Judgement::Wait);
     stage.kick();
     stage.set_senior_s_level(0);
     stage.settle();
     stage.redact(stage.target);
     assert!(!stage.has_erased());
+    assert_ne!(stage.lies.count(), 0);
 
-    for witness in &stage.cast.rogues {
-        witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
-    }
+    stage.have_all_judge(Judgement::RedactsAny);
     eventually(|| stage.has_erased());
 }
 
 #[test]
 fn a_redaction_waits_for_silent_witnesses_and_reaches_clients_once_they_answer() {
     let mut stage = Stage::new();
-    stage.spoil_witnesses(false);
-    for witness in &stage.cast.rogues[..2] {
-        witness.on("kicks", |_| async { not_now() });
-    }
+    stage.have_all_judge(Judgement::Wait);
     let redaction = stage.redact(stage.target);
     assert!(!stage.has_erased());
+    assert_ne!(stage.lies.count(), 0);
 
-    for witness in &stage.cast.rogues {
-        witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
-    }
+    stage.have_all_judge(Judgement::RedactsAny);
     stage.reader.until(&stage.member, &redaction.to_string());
     assert!(stage.has_erased());
 }
@@ -228,26 +245,19 @@ fn a_redaction_waits_for_silent_witnesses_and_reaches_clients_once_they_answer()
 fn witnesses_cannot_give_a_redaction_more_reach_than_its_power_levels() {
     for is_late in [false, true] {
         let mut stage = Stage::new();
-        stage.spoil_witnesses(false);
-        let lie = |stage: &Stage| {
-            for witness in &stage.cast.rogues {
-                witness.on("shown", |_| async { Json([Shown::RedactsAny]).into_response() });
-            }
-        };
+        stage.have_all_judge(if is_late { Judgement::Wait } else { Judgement::RedactsAny });
         stage.junior = stage.scene.add_player();
         stage.target = stage.settle();
         stage.kick();
         stage.scene.set_power(0, json!({stage.scene.admin(0): 200}));
         stage.settle();
-        if !is_late {
-            lie(&stage);
-        }
         let redaction = stage.redact(stage.target);
         if is_late {
             stage.settle();
-            lie(&stage);
+            stage.have_all_judge(Judgement::RedactsAny);
         }
         stage.reader.until(&stage.member, &redaction.to_string());
         assert!(!stage.has_erased(), "{is_late}");
+        assert_ne!(stage.lies.count(), 0);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use roomstate_federation::escape;
-use roomstate_protocol::feed::wire::Message;
+use roomstate_protocol::feed::updates::Message;
 use serde_json::json;
 
 use super::{Person, bodies, in_room, ok, text, with_clients};
@@ -26,7 +26,7 @@ fn member_unfed_after(words: &'static str) -> (Cast, Node, Arc<AtomicBool>) {
         (Cast::new(room_of(20), 0, &[None, None]), Arc::<AtomicBool>::default());
     for rogue in &cast.rogues {
         let flag = is_silent.clone();
-        rogue.on("feed", move |exchange| {
+        rogue.on("updates", move |exchange| {
             let flag = flag.clone();
             exchange
                 .feed(move |it| if flag.load(Ordering::SeqCst) { Message::Heartbeat } else { it })
