@@ -195,9 +195,12 @@ impl Forger {
         let Update { answers, shared } = update;
         (shared.question.events, shared.copies) = (listed, pack_copies(&copies));
         let question = &shared.question;
-        *answers = answers.iter().filter_map(|it| self.ask(&it.signature.server, question)).collect();
+        *answers =
+            answers.iter().filter_map(|it| self.ask(&it.signature.server, question)).collect();
         self.resign(question, &mut shared.own, |_, own| match answers.first() {
-            Some(it) => (own.levels, own.marks) = (it.answer.levels.clone(), it.answer.marks.clone()),
+            Some(it) => {
+                (own.levels, own.marks) = (it.answer.levels.clone(), it.answer.marks.clone())
+            }
             None => own.marks = vec![None; question.events.len()],
         });
     }

@@ -692,8 +692,14 @@ impl Gapped {
 /// What a page lists, and all that its base leads to.
 fn history(forger: &Forger, page: &Update) -> Vec<EventId> {
     let (question, mut old) = (&page.shared.question, page.clone());
-    (old.shared.question.heads, old.shared.question.bases) = (question.bases[0].clone(), vec![vec![]]);
-    forger.added(&old).iter().map(|it| it.id).chain(question.events.iter().map(|it| it.id)).collect()
+    (old.shared.question.heads, old.shared.question.bases) =
+        (question.bases[0].clone(), vec![vec![]]);
+    forger
+        .added(&old)
+        .iter()
+        .map(|it| it.id)
+        .chain(question.events.iter().map(|it| it.id))
+        .collect()
 }
 
 #[test]
@@ -782,7 +788,8 @@ fn side_by_side(cast: &Cast, count: usize) -> Vec<EventId> {
 fn a_feeder_cannot_show_events_again_that_have_left_the_timeline() {
     let cast = Cast::new(room_of(20), 1, &[None]);
     let (feeder, room_id) = (&cast.rogues[0], &cast.room.manifest.room_id);
-    let (recorded, replays) = (Arc::new(Mutex::new(Vec::<Update>::new())), Arc::new(AtomicBool::new(false)));
+    let (recorded, replays) =
+        (Arc::new(Mutex::new(Vec::<Update>::new())), Arc::new(AtomicBool::new(false)));
     let (lies, shared) = (Lies::default(), (recorded.clone(), replays.clone()));
     lies.in_updates(feeder, &[Way::Feed], move |forger, update| {
         let ((recorded, replays), marks) = (&shared, &update.shared.own.answer.marks);
@@ -796,7 +803,8 @@ fn a_feeder_cannot_show_events_again_that_have_left_the_timeline() {
             0 => {}
             1 => *update = recorded.remove(0),
             _ => {
-                let listed = recorded.iter().chain([&*update]).flat_map(|it| &it.shared.question.events);
+                let listed =
+                    recorded.iter().chain([&*update]).flat_map(|it| &it.shared.question.events);
                 let list = Vec::from_iter(listed.map(|it| it.id));
                 recorded.truncate(1);
                 forger.relist(update, list);

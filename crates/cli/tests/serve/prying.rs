@@ -95,7 +95,9 @@ fn hidden_history_is_in_no_update_or_page() {
             ("marked", marked(&[id], pending(&[base], &[id]))),
         ];
         requests.map(|(endpoint, body)| {
-            has_secret(&player.server.bytes(request(&scene, &player.server, endpoint, &body)).unwrap())
+            has_secret(
+                &player.server.bytes(request(&scene, &player.server, endpoint, &body)).unwrap(),
+            )
         })
     };
     assert_eq!(reveal(hidden, secret), [false; 4]);
@@ -195,8 +197,7 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
     }
     for held in lists {
         let witnesses = ["", "[", &server.name];
-        let body =
-            json!({"join": last, "bases": [{"heads": held}], "witnesses": witnesses, "threshold": usize::MAX});
+        let body = json!({"join": last, "bases": [{"heads": held}], "witnesses": witnesses, "threshold": usize::MAX});
         assert!(server.is_answered(request(&scene, server, "updates", &body)));
         let honest = subscription(last, &[&scene.residents[1].name]);
         first_update(&scene, &scene.add_player().server, &honest).unwrap();

@@ -66,9 +66,11 @@ fn feeds_get_only_a_share_of_a_witness_s_time_and_newcomers_are_answered_beyond_
     let founder = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
     let feeder = asker.as_another(founder.clone());
     flood(&asker, "merges for feeds are over their budget", || {
-        let heads = BTreeSet::from_iter(ids(&cast, &Vec::from_iter((0..6).map(back).chain([last]))));
+        let heads =
+            BTreeSet::from_iter(ids(&cast, &Vec::from_iter((0..6).map(back).chain([last]))));
         let (heads, bases, events) = (Vec::from_iter(heads), Vec::new(), Vec::new());
-        let question = marks::Question { create: create.id(), heads, bases, span: Span::ALL, events };
+        let question =
+            marks::Question { create: create.id(), heads, bases, span: Span::ALL, events };
         post(&cast, &feeder, "marks").bytes(question.to_bytes())
     });
     let question = Question::Heads(ids(&cast, &[last - 900, last]));

@@ -107,7 +107,13 @@ impl Cast {
             let routes = conduct.into_iter().fold(routes, |routes, it| it.wrap(server, routes));
             routes.route_layer(from_fn_with_state(script.clone(), intercept))
         });
-        Rogue { name: home.name.clone(), script, routes: listing, server: server.unwrap(), _home: home }
+        Rogue {
+            name: home.name.clone(),
+            script,
+            routes: listing,
+            server: server.unwrap(),
+            _home: home,
+        }
     }
 
     /// The membership that all liars leave out.
@@ -219,7 +225,8 @@ impl Rogue {
         endpoint: &'static str,
         trick: impl Fn(Exchange) -> Answer + Send + Sync + 'static,
     ) {
-        let is_routed = ["\"", "/"].iter().any(|it| self.routes.contains(&format!("/{endpoint}{it}")));
+        let is_routed =
+            ["\"", "/"].iter().any(|it| self.routes.contains(&format!("/{endpoint}{it}")));
         assert!(is_routed, "no request would meet a trick at {endpoint}");
         self.script.tricks.lock().push((endpoint, Arc::new(move |it| trick(it).boxed())));
     }

@@ -42,7 +42,8 @@ impl Stage {
         let [senior, junior] = [(); 2].map(|()| scene.add_player());
         let (reader, target) = (Reader::new(&scene.room_id), scene.say(0));
         let (redactions, lies) = Default::default();
-        let mut stage = Self { cast, scene, member, reader, senior, junior, target, redactions, lies };
+        let mut stage =
+            Self { cast, scene, member, reader, senior, junior, target, redactions, lies };
         stage.set_senior_s_level(100);
         stage.target = stage.settle();
         stage
