@@ -3,14 +3,15 @@
 use std::error::Error;
 use std::fs;
 
-use roomstate_certificate::{Seals, SealsSignature, Signed};
+use roomstate_certificate::marks::{Answer, Listed, Question, Span, Word, pack_copies};
+use roomstate_certificate::{Hash, Signed};
 use roomstate_event::codec::Write;
 use roomstate_event::{Pdu, base64};
 use roomstate_federation::KeyDocument;
 use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime};
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_room::{Log, MemoryLog, Room};
-use roomstate_protocol::feed::wire::{Message, Unmerged, Update};
+use roomstate_protocol::feed::updates::{Events, Message, Shared, Update};
 use roomstate_protocol::join::Welcome;
 use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
@@ -63,7 +64,9 @@ fn matrix_requests() -> impl Iterator<Item = String> {
     let (id, json, old) = (event.id(), event.to_json(), ROOM.events[9].id());
     let v1 = "/_matrix/federation/v1";
     let ends = format!(r#"{{"earliest_events":["{old}"],"latest_events":["{id}"],"limit":5}}"#);
-    let page = serde_json::json!({"from": [old], "held": [], "heads": [old], "limit": 5});
+    let page = serde_json::json!({"ancestors": {"from": [old], "held": [], "limit": 5}});
+    let subject = serde_json::json!({"page": {"base": [ROOM.events[0].id()]}});
+    let marked = serde_json::json!({"heads": [old], "subject": subject, "witnesses": [], "threshold": 0});
     let chunks = serde_json::json!({"at": {"heads": [old]}, "ranges": ["01"]});
     [
         format!("PUT {v1}/send/1\n{{\"pdus\":[{json}],\"edus\":[]}}"),
@@ -80,7 +83,8 @@ fn matrix_requests() -> impl Iterator<Item = String> {
         format!("POST {}\n", room_path("dispute")),
         format!("POST {}\n{{\"join\":\"{old}\"}}", room_path("place")),
         format!("POST {}\n{{\"events\":[{json}]}}", room_path("deliver")),
-        format!("POST {}\n{page}", room_path("page")),
+        format!("POST {}\n{page}", room_path("events")),
+        format!("POST {}\n{marked}", room_path("marked")),
         format!("POST {}\n{chunks}", room_path("chunks")),
     ]
     .into_iter()
@@ -143,6 +147,7 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
         events.iter().for_each(|event| packer.push(event));
         let chunk = packer.finish();
         gossip.put_str(document.json());
+        messages.push(Events(events.iter().map(|it| (it.clone(), Hash::EMPTY)).collect()).to_bytes());
         messages.extend([[&gossip[..], &chunk].concat(), chunk]);
     }
     for specimen in specimens {
@@ -159,16 +164,18 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
             residents: vec!["a.test".into()],
         };
         messages.push(welcome.to_bytes());
-        let update = Update { certificate: vec![1], frame: specimen.clone() };
-        let update = Message::Update(vec![signed.signature.clone()], update);
-        let (create, links) = (signed.statement.create, signed.statement.claim.links().to_vec());
-        let covered = Vec::from_iter(links.iter().copied().map(Some));
-        let on_seals = SealsSignature::new(create, &covered, &hostile::signing_key("a.test"));
-        let unmerged = Unmerged { seals: Seals { create, links }, frame: specimen.clone() };
-        let unmerged = Message::Unmerged(vec![on_seals.clone()], unmerged);
-        messages.push([Message::Heartbeat, update, unmerged].map(|it| it.to_bytes()).concat());
-        let unmerged = Some(on_seals.into());
-        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1, unmerged }.to_bytes());
+        let heads = Vec::from_iter(signed.statement.claim.links().iter().map(|it| it.id));
+        let listed = events[..3].iter().map(|it| Listed::bare(it.id())).collect();
+        let create = signed.statement.create;
+        let question = Question { create, heads, bases: Vec::new(), span: Span::ALL, events: listed };
+        let answer = Answer { word: Word::Statement(signed.clone()), levels: Vec::new(), marks: vec![None; 3] };
+        let own = answer.sign(&question, Vec::new(), &hostile::signing_key("a.test"));
+        let (answers, copies) = (vec![own.clone()], pack_copies(&events[..3]));
+        let shared = Shared { question, own, power_levels: specimen.clone(), unmerged: 0, copies };
+        let update = Update { answers, shared };
+        messages.push(update.to_bytes());
+        messages.push([Message::Heartbeat, Message::Update(update.into())].map(|it| it.to_bytes()).concat());
+        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1, unmerged: None }.to_bytes());
     }
     messages
 }

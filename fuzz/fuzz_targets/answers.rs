@@ -5,7 +5,7 @@
 use roomstate_fuzz::mangle::mangle;
 use roomstate_fuzz::servers::{Federation, runtime};
 
-const ENDPOINTS: [&str; 18] = [
+const ENDPOINTS: [&str; 21] = [
     "/v2/server",
     "/v2/query",
     "/v1/keys",
@@ -20,8 +20,11 @@ const ENDPOINTS: [&str; 18] = [
     "/chunk",
     "/signers",
     "/history",
-    "/feed",
-    "/page",
+    "/updates",
+    "/marks",
+    "/marked",
+    "/events",
+    "/records",
     "/deliver",
     "/changes",
 ];

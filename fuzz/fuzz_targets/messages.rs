@@ -2,8 +2,9 @@
 
 #![no_main]
 
+use roomstate_certificate::{Hash, RoomRef};
 use roomstate_event::Pdu;
-use roomstate_protocol::feed::wire::{Message, Messages};
+use roomstate_protocol::feed::updates::{Events, Message, Messages, Update};
 use roomstate_protocol::join::Welcome;
 use roomstate_node::sync::chunk::{Packer, unpack};
 use roomstate_node::sync::{Heads, read_message};
@@ -26,6 +27,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(word) = WitnessReply::from_bytes(bytes) {
         assert_eq!(word.to_bytes(), bytes);
     }
+    if let Ok(update) = Update::from_bytes(bytes) {
+        assert_eq!(update.to_bytes(), bytes);
+        let _ = (update.shared.copies(&RoomRef::of(create)), update.shared.power_levels(Hash::EMPTY));
+    }
+    let _ = Events::from_bytes(bytes, &RoomRef::of(create));
     assert_eq!(read_feed(bytes, 7), read_feed(bytes, usize::MAX));
     assert!(bytes.starts_with(&Vec::from_iter(read_feed(bytes, 1).iter().flat_map(Message::to_bytes))));
     assert!(bytes.starts_with(&write_testimonies(read_testimonies(bytes))));

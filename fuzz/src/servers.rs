@@ -29,7 +29,7 @@ pub const PATIENCE: Duration = Duration::from_millis(20);
 const PATIENCE_WITH_A_STEP: Duration = Duration::from_millis(700);
 /// Long enough for a round of the feed.
 const PATIENCE_WITH_A_ROUND: Duration = Duration::from_millis(1500);
-const FEED_HEADER_BYTES: usize = 160;
+const HEARTBEAT_BYTES: usize = 4;
 
 /// A small room that anybody may join.
 pub static ROOM: LazyLock<GeneratedRoom> = LazyLock::new(|| {
@@ -228,11 +228,11 @@ impl RequestTransport for Line {
             let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
             let (mut head, body) = response.into_parts();
             head.headers.remove("content-length");
-            let is_endless = path.ends_with("/feed");
+            let is_endless = path.ends_with("/updates");
             let change = move |bytes: Bytes| {
                 let mut bytes = bytes.to_vec();
-                // Heartbeats and headers are left alone, so that the changes reach a frame.
-                if !is_endless || bytes.len() > FEED_HEADER_BYTES {
+                // Heartbeats are left alone, so that the changes reach an update.
+                if !is_endless || bytes.len() > HEARTBEAT_BYTES {
                     wires.tamper.lock().unwrap().iter_mut().for_each(|it| it(&path, &mut bytes));
                 }
                 bytes

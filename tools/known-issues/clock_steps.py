@@ -34,19 +34,24 @@ def set_clock(server, seconds):
 
 
 def lag_behind_a_ban(stepping, before_s, after_s, restarts=False):
-    """The clocks of the servers that `stepping` names are set. Then the member's feeder can still ask the witnesses for statements,
+    """The clocks of the servers that `stepping` names are set. Then the member's feeder can still ask the witnesses for marks,
     but gets no events, and the witnesses ban a user."""
-    room, is_lagging = Room("F"), []
+    room, is_lagging, questions = Room("F"), [], []
+
+    def is_cut(endpoint, *_):
+        if is_lagging and endpoint == "marks":
+            questions.append(endpoint)
+        elif is_lagging or endpoint == "gossip":
+            return 503, b""
     with set_up():
         member, feeder, troll = room.newcomer(), room.others[0], f"@troll:{room.admin.name}"
         servers = {"member": [member], "witnesses": room.witnesses}[stepping]
         room.admin.set_membership(room.id, troll, "join")
         for server in room.residents:
             server.kill()
-        is_cut = lambda endpoint, *_: (503, b"") if is_lagging and endpoint != "statement" or endpoint == "gossip" else None
         for witness in room.witnesses:
             Front(room.links, feeder, witness).meddle = Front(room.links, witness, feeder).meddle = is_cut
-            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "feed" else None
+            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "updates" else None
         for server in servers:
             set_clock(server, before_s)
         for server in room.residents:
@@ -67,6 +72,7 @@ def lag_behind_a_ban(stepping, before_s, after_s, restarts=False):
         is_lagging.append(True)
         require_alike(room.witnesses, room.id, room.admin.set_membership(room.id, troll, "ban"))
         time.sleep(7)
+        require(questions, "the feeder asks no witness")
 
     def require_ban_or_stale():
         reply = member.call(in_room(room.id, f"entry?type=m.room.member&state_key={troll}&inline=false"))

@@ -2,6 +2,7 @@
 from lib.federation import in_room, require_alike
 from lib.hostile import Hostile, canonical, event_id
 from lib.joins import Reader
+from lib.marks import Liars, put_off_redactions
 from lib.members import Front, Room
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
@@ -44,7 +45,7 @@ def handover_tells_of_a_ban_that_has_lost_meanwhile():
     room, is_fed = Room(), True
     member = room.newcomer()
     for resident in room.residents:
-        Front(room.links, member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint == "feed" and not is_fed else None
+        Front(room.links, member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint == "updates" and not is_fed else None
     message, reader = hide_a_message(room, member)
     with set_up():
         if CONTROL:
@@ -63,14 +64,13 @@ def handover_tells_of_a_ban_that_has_lost_meanwhile():
 
 @must_hold
 def late_redaction_comes_once_after_a_handover():
-    """A redaction waits for busy witnesses, and comes late. The member then becomes a resident. A reader that was behind must get
+    """A redaction waits for its witnesses to judge it, and comes late. The member then becomes a resident. A reader that was behind must get
     it once, and so must one that had passed it while it was hidden. In the control the witnesses answer at once."""
     room, is_busy = Room(), False
     with set_up():
         room.set_levels(users={room.witnesses[1].user: 50}), room.settle()
         member = room.newcomer()
-        for it in room.witnesses:
-            Front(room.links, member, it).meddle = lambda asked, *_: (503, b"{}") if is_busy and asked in ("kicks", "shown") else None
+        liars = Liars(room, member, lambda _, *said: is_busy and put_off_redactions(*said))
         room.let_in(member)
         room.await_shown(member, target := room.others[0].say(room.id))
         behind, between, ahead = (Reader(member, room.id) for _ in range(3))
@@ -78,6 +78,7 @@ def late_redaction_comes_once_after_a_handover():
         require_alike(room.residents, room.id, redaction := room.witnesses[1].send(room.id, "m.room.redaction", {"redacts": target}))
         room.await_shown(member, room.admin.say(room.id))
         between.read()
+        liars.require_lies()
         is_busy = False
         require(within(40, lambda: redaction in ahead.read()), "the redaction never comes")
         member.settle_in(room.id, room.others)

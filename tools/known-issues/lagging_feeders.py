@@ -1,4 +1,4 @@
-"""A member that turns to a feeder which lacks what it has shown."""
+"""A member that turns to a feeder which lacks what its witnesses have."""
 import json
 
 from lib.federation import API, in_room, require_alike
@@ -29,10 +29,16 @@ def post(servers, lines):
 
 @must_hold
 def member_shows_no_message_after_an_unmerged_ban_that_its_next_feeder_lacks():
-    """A member has shown a ban from a far branch, which nobody has merged yet. Its feeder dies, and the next one can ask the witnesses
-    for statements, but can fetch no events. The banned user then speaks. In the control the feeder lives."""
-    room, moderator, troll, is_lagging = Room("F G"), Hostile(), Hostile(), []
+    """A member's witnesses have a ban from a far branch, which nobody has merged yet. Its feeder dies, and the next one can ask the witnesses
+    for marks, but can fetch no events. The banned user then speaks. In the control the feeder lives."""
+    room, moderator, troll, is_lagging, questions = Room("F G"), Hostile(), Hostile(), [], []
     first, second = room.others
+
+    def is_cut(endpoint, *_):
+        if is_lagging and endpoint == "marks":
+            questions.append(endpoint)
+        elif is_lagging or endpoint == "gossip":
+            return 503, b""
     with set_up():
         their_join, _ = moderator.become_member(room.admin, room.id)
         join, _ = troll.become_member(room.admin, room.id)
@@ -48,12 +54,11 @@ def member_shows_no_message_after_an_unmerged_ban_that_its_next_feeder_lacks():
         require_alike(room.residents, room.id, event_id(json.loads(lines[-1])), 90)
         member, others = room.newcomer(), [*room.witnesses, first]
         for witness in room.witnesses:
-            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "feed" else None
+            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "updates" else None
         room.let_in(member)
         require_alike(room.residents, room.id, head := room.admin.say(room.id))
         room.await_shown(member, head)
         second.kill()
-        is_cut = lambda endpoint, *_: (503, b"") if is_lagging and endpoint != "statement" or endpoint == "gossip" else None
         for other in others:
             Front(room.links, second, other).meddle = Front(room.links, other, second).meddle = is_cut
         second.start()
@@ -63,10 +68,12 @@ def member_shows_no_message_after_an_unmerged_ban_that_its_next_feeder_lacks():
         reader = Reader(member, room.id)
         ban = moderator.event(room.id, MEMBER, {"membership": "ban"}, [fork], [fork, their_join], state_key=troll.user)
         post(others, [canonical(ban)])
-        require(within(30, lambda: event_id(ban) in reader.read()), "the member does not show the ban")
+        require_alike(others, room.id, event_id(ban), 30)
     CONTROL or first.kill()
     post([*room.witnesses, second], [canonical(said := troll.message(room.id, [head], [fork, join], "evasion"))])
     throughout(10, lambda: require(event_id(said) not in reader.read(), "the member shows a message after its sender's ban"))
+    with set_up():
+        require(CONTROL or questions, "the second feeder asks no witness")
     return str(room.standing(member))
 
 

@@ -16,7 +16,7 @@ def member_lists_the_room_for_a_user_whose_join_is_merged_late():
     may_feed.set()
 
     def hold_the_join(endpoint, body, _):
-        if endpoint == "feed":
+        if endpoint == "updates":
             may_feed.wait(60)
         if b"@second:" in body and b'"membership"' in body:
             is_held.set()

@@ -20,6 +20,7 @@ from lib.joins import (
     name_witnesses,
     try_send,
 )
+from lib.marks import Liars, asks_for, rejudge
 from lib.members import Front, Room
 from lib.scenarios import (
     CONTROL,
@@ -92,9 +93,9 @@ def one_notary_cannot_have_an_acknowledged_message_dropped():
     room, refusals, phase = NotarisedRoom(), [], {"is": "honest"}
     member, liar, feeder = room.newcomer(), room.witnesses[2], room.others[0]
 
-    def meddle(server, endpoint):
-        if phase["is"] == "pretending" and server is feeder and endpoint == "ancestry":
-            return 200, b"[]"
+    def meddle(server, endpoint, body):
+        if phase["is"] == "pretending" and server is feeder and asks_for(endpoint, body) == "descent":
+            return 200, b""
         if endpoint != "deliver" or phase["is"] == "honest":
             return None
         if server is not liar:
@@ -105,7 +106,7 @@ def one_notary_cannot_have_an_acknowledged_message_dropped():
         return 200, json.dumps({"saved": 0, "refusal": "no", "is_invalid": not CONTROL}).encode()
     with set_up():
         for server in room.residents:
-            Front(room.links, member, server).meddle = lambda endpoint, *_, server=server: meddle(server, endpoint)
+            Front(room.links, member, server).meddle = lambda endpoint, body, _, server=server: meddle(server, endpoint, body)
         room.let_in(member)
         phase["is"] = "pretending"
         message = member.say(room.id, txn_id="a", patience=30)
@@ -154,23 +155,25 @@ def kicked_moderator(room):
 
 @must_hold
 def one_notary_cannot_have_a_member_erase_the_owner_s_message():
-    """A kicked moderator backdates a redaction, and the notary that the member asks knows of no kick. In the control it tells the truth."""
+    """A kicked moderator backdates a redaction, and the first notary whose mark the member gets knows of no kick. In the control it tells the truth."""
     room, first = NotarisedRoom(), {}
     hostile, auth, target = kicked_moderator(room)
 
-    def meddle(notary, endpoint):
-        return (200, b"[]") if endpoint == "kicks" and not CONTROL and first.setdefault("liar", notary) is notary else None
+    redaction = hostile.event(room.id, "m.room.redaction", {"redacts": target}, [target], auth)
+
+    def lie(signer, question, answer):
+        if event_id(redaction) in question.events and signer in room.witnesses and not CONTROL and first.setdefault("liar", signer) is signer:
+            rejudge(question, answer, lambda event, _: event == event_id(redaction), "redacts_any")
     with set_up():
-        member = room.newcomer()
-        for notary in room.witnesses:
-            Front(room.links, member, notary).meddle = lambda endpoint, *_, notary=notary: meddle(notary, endpoint)
+        liars = Liars(room, member := room.newcomer(), lie)
         room.let_in(member)
         require(content_of(member, room.id, target), "the member lacks the message")
-        room.admin.post([canonical(redaction := hostile.event(room.id, "m.room.redaction", {"redacts": target}, [target], auth))])
+        room.admin.post([canonical(redaction)])
         require_alike(room.residents, room.id, event_id(redaction))
         room.await_shown(member, room.admin.say(room.id))
         room.await_calm(member)
         require(all(content_of(it, room.id, target) for it in room.residents), "a resident obeys the redaction")
+        liars.require_lies()
     time.sleep(2)
     require(content_of(member, room.id, target) != {}, "the member has erased a message that all residents keep")
 
@@ -229,19 +232,19 @@ def one_notary_s_endless_list_silences_no_member():
 
 @must_hold
 def one_notary_cannot_keep_a_member_s_user_from_scrolling():
-    """One of three notaries answers late and wrongly which events precede a leave. A user tries to scroll back every 21 seconds.
+    """One of three notaries answers late and wrongly which messages a ban hides. A user tries to scroll back every 21 seconds.
     The two others agree, and the member could also recompute the room. In the control that notary is honest."""
     room = NotarisedRoom()
     member, former = room.newcomer(), f"@former:{room.admin.name}"
 
-    def meddle(endpoint, *_):
-        if endpoint != "ancestry" or CONTROL:
-            return None
-        time.sleep(0.03)
-        return 200, b"[]"
+    def lie(signer, question, answer):
+        if question.bases or CONTROL:
+            return
+        time.sleep({room.witnesses[1]: 0.2, room.witnesses[2]: 0.03}.get(signer, 0))
+        if signer is room.witnesses[2]:
+            rejudge(question, answer, lambda *_: True, "hidden")
     with set_up():
-        Front(room.links, member, room.witnesses[2]).meddle = meddle
-        Front(room.links, member, room.witnesses[1]).meddle = lambda endpoint, *_: time.sleep(0.2 * (endpoint == "ancestry"))
+        liars = Liars(room, member, lie)
         room.admin.set_membership(room.id, former, "join")
         room.admin.say(room.id, WORDS, sender=former)
         room.admin.set_membership(room.id, former, "ban")
@@ -250,7 +253,8 @@ def one_notary_cannot_keep_a_member_s_user_from_scrolling():
     for pause in 0, 21, 21, 21:
         time.sleep(pause)
         if (page := member.call(in_room(room.id, "messages?limit=20"))).status == 200:
-            return require(WORDS.encode() in page.body, "the page lacks a message")
+            require(WORDS.encode() in page.body, "the page lacks a message")
+            return liars.require_lies()
     require(False, f"after a minute a page still gets {page}, at stage {join_status(member, room.id).get('stage')}")
 
 

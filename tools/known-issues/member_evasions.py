@@ -6,14 +6,15 @@ import time
 from lib.federation import API, in_room, require_alike
 from lib.hostile import Hostile, canonical, event_id
 from lib.joins import Reader
-from lib.members import Front, Room
+from lib.marks import Liars, asks_for, rejudge
+from lib.members import Room
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, throughout, within
 
 MEMBER, LEVELS = "m.room.member", "m.room.power_levels"
 
 
 class ModeratedRoom(Room):
-    """A member, a moderator and some trolls, whose events are written by hand."""
+    """A member, a moderator and some trolls, whose events are written by hand. Unless it has `judges`, the member gets no marks but those in its feed."""
 
     @set_up()
     def __init__(self, trolls, judges=True, meddle=lambda *_: None):
@@ -22,9 +23,14 @@ class ModeratedRoom(Room):
         self.joins = {it: it.become_member(self.admin, self.id)[0] for it in (self.moderator, *self.trolls)}
         self.levels = self.set_levels(users={self.moderator.user: 100})
         self.settle()
-        self.refused = set() if judges else {"shown"}
-        for resident in [] if judges else self.residents:
-            Front(self.links, self.member, resident).meddle = lambda endpoint, *more: (503, b"") if endpoint in self.refused else meddle(endpoint, *more)
+        self.refused, self.refusals = set() if judges else {"judgement"}, []
+
+        def refuse(endpoint, body, forward):
+            if (wanted := asks_for(endpoint, body)) not in self.refused:
+                return meddle(wanted, body, forward)
+            self.refusals.append(wanted)
+            return 503, b""
+        self.liars = None if judges else Liars(self, self.member, lambda *_: None, refuse)
         self.reader = Reader(self.let_in(self.member), self.id)
 
     def spread(self, event):
@@ -46,7 +52,7 @@ class ModeratedRoom(Room):
 
     @set_up()
     def open_gap(self, parent):
-        """The member misses more events than a frame holds, and nobody gives it those. Returns the last."""
+        """The member misses more events than an update holds, and nobody gives it those. Returns the last."""
         self.refused.add("page")
         self.member.kill()
         lines = []
@@ -59,6 +65,7 @@ class ModeratedRoom(Room):
         self.member.start()
         require(within(60, lambda: parent.encode() in self.member.state(self.id).body), "the member lacks the new heads")
         require(self.standing(self.member).get("has_gap"), "the member has no gap")
+        require(within(30, lambda: "page" in self.refusals), "the member asks for no page")
         return parent
 
     def page(self):
@@ -75,7 +82,7 @@ class ModeratedRoom(Room):
 
 @must_hold
 def member_never_shows_a_restriction_beside_a_message_that_evades_it():
-    """A message comes first, and then a ban, a kick or a mute that does not descend from it. The witnesses judge nothing. No page of
+    """A message comes first, and then a ban, a kick or a mute that does not descend from it. The witnesses judge nothing twice. No page of
     the member's timeline may have both, and each must keep the goodbye before. In the control the restrictions come after both."""
     room = ModeratedRoom(3, judges=False)
     for troll, how in zip(room.trolls, ["ban", "leave", "mute"], strict=True):
@@ -134,7 +141,7 @@ def judge_beside_a_gap(is_after_gap):
 @must_hold
 def member_with_an_earlier_gap_shows_no_message_that_evades_a_ban():
     """The member's timeline has a gap that stays open. After it come a message, and a ban that does not descend from that.
-    The witnesses judge nothing. In the control the ban descends from the message."""
+    The witnesses judge nothing twice. In the control the ban descends from the message."""
     judge_beside_a_gap(is_after_gap=True)
 
 
@@ -164,31 +171,31 @@ def member_shows_no_message_that_evades_a_ban_within_a_gap():
 @must_hold
 def member_shows_no_message_that_evades_a_ban_while_proofs_are_slow():
     """The member lacks the present power levels, and residents refuse all proofs for three seconds. Meanwhile a ban comes that
-    does not descend from a message. The witnesses judge nothing. In the control the proofs are given."""
+    does not descend from a message. The witnesses judge nothing twice. In the control the proofs are given."""
     room = ModeratedRoom(1, judges=False)
     troll = room.trolls[0]
     with set_up():
         require_alike(room.residents, room.id, start := room.admin.say(room.id))
         evasion = room.speak(troll, start, "evades the ban")
         require(within(30, lambda: evasion in room.page()), "the member lacks the message")
-        room.refused |= set() if CONTROL else {"chunks"}
+        room.refused |= set() if CONTROL else {"chunks", "events"}
         room.member.kill()
         room.member.start()
         room.await_calm(room.member)
         ban = room.restrict(troll, start, "ban")
-    threading.Timer(3, room.refused.discard, ["chunks"]).start()
+    threading.Timer(3, room.refused.difference_update, [{"chunks", "events"}]).start()
     require(within(60, lambda: ban in room.page()), "the member lacks the ban")
     require(evasion not in room.page(), "the timeline has the ban and a message that evades it")
 
 
 @must_hold
 def member_gives_no_message_late_that_evades_a_newer_ban():
-    """A message is hidden for a ban, which loses. While the witnesses' word that it may be shown is on its way, a second ban comes that
+    """A message is hidden for a ban, which loses. Its feed leaves the message open. While the witnesses' word that it may be shown is on its way, a second ban comes that
     it evades too. After that nobody gives proofs or judges. In the control there is no second ban, and the message must come."""
     is_asked, may_answer = threading.Event(), threading.Event()
 
-    def delay(endpoint, _, forward):
-        if endpoint == "shown":
+    def delay(wanted, _, forward):
+        if wanted == "judgement":
             answer = forward()
             is_asked.set()
             may_answer.wait(60)
@@ -203,11 +210,12 @@ def member_gives_no_message_late_that_evades_a_newer_ban():
         merge = room.merge(ban, message := room.speak(troll, fork, "evades both"))
         require(message not in room.reader.read(), "the member shows a message that evades a ban")
         room.refused.clear()
+        room.liars.lie = lambda _, *said: rejudge(*said, lambda event, _: event == message, "wait")
         room.merge(merge, demotion := room.restrict(other, fork, "mute"))
         require(is_asked.wait(30), "the member does not ask about the message")
         if not CONTROL:
             room.await_shown(room.member, room.restrict(troll, demotion, "ban"))
-            room.refused |= {"shown", "chunks"}
+            room.refused |= {"judgement", "chunks"}
     may_answer.set()
     require(bool(within(30 if CONTROL else 5, lambda: message in room.reader.read())) == CONTROL, "the message comes after a ban that it evades")
 
@@ -239,7 +247,7 @@ def member_shows_no_muted_message_after_further_power_levels():
         member.start()
         room.await_shown(member, last)
         room.await_calm(member)
-        time.sleep(10)  # for its second look
+        time.sleep(10)
         require(mute in (shown := reader.read()), "the member lacks the mute")
         is_in_pages = evasion.encode() in member.ok("a page", in_room(room.id, "messages?limit=50")).body
     require(evasion not in shown, f"the member's timeline has the mute and a message that evades it, which `messages` {'has too' if is_in_pages else 'hides'}")

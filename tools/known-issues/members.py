@@ -26,6 +26,7 @@ from lib.joins import (
     try_send,
     user_of,
 )
+from lib.marks import Liars, asks_for, rejudge
 from lib.members import Front, Room
 from lib.scenarios import (
     CONTROL,
@@ -401,9 +402,9 @@ def second_user_who_joins_as_the_first_leaves_can_talk():
     """A member's only user leaves, and a second joins a second later, while the member fetches its last events. From that
     join's 200 on, the second user must not be refused. In the control it joins once the member knows that it is out."""
     room = Room()
-    member, is_far = room.newcomer(), []
+    member, is_far, delayed = room.newcomer(), [], []
     for resident in room.residents:
-        Front(room.links, member, resident).meddle = lambda endpoint, *_: time.sleep(3) if is_far and endpoint == "shown" else None
+        Front(room.links, member, resident).meddle = lambda endpoint, *_: delayed.append(time.sleep(3)) if is_far and endpoint == "marked" else None
     with set_up():
         second = user_of(room.let_in(member), "second")
         is_far.append(True)
@@ -417,6 +418,8 @@ def second_user_who_joins_as_the_first_leaves_can_talk():
         sent = try_send(member, room.id, {"body": "hello"}, sender=second)
         require(sent.status != 403, f"the room has the user as `{room.admin.membership(room.id, second)}`, and its message gets {sent}")
     throughout(10, is_not_refused)
+    with set_up():
+        require(delayed, "the member has not asked for its last events")
 
 
 @must_hold
@@ -767,20 +770,17 @@ def last_server_with_a_named_witness_can_talk():
 
 @must_hold
 def one_notary_cannot_tell_a_member_that_a_banned_user_s_message_is_an_old_one():
-    """The notary that a member asks first calls every event an ancestor of every other. The member's pages must not show a
-    message that evades a ban. In the control it tells the truth."""
-    room, troll, liars = NotarisedRoom(), Hostile(), []
+    """The notary that a member asks first calls a message that evades a ban an old one, which is shown. The member's pages
+    must not show it. In the control it tells the truth."""
+    room, troll, first = NotarisedRoom(), Hostile(), {}
     member = room.newcomer()
 
-    def meddle(notary, endpoint, body):
-        if endpoint == "ancestry" and (asked := json.loads(body)).get("of_first_loss") and not CONTROL:
-            liars.append(notary)
-            if liars[0] is notary:
-                return 200, json.dumps([True] * len(asked["events"])).encode()
-            time.sleep(0.1)
+    def lie(signer, question, answer):
+        if not question.bases and not CONTROL:
+            is_liar = first.setdefault("liar", signer) is signer
+            rejudge(question, answer, lambda _, mark: mark.judgement == "hidden", "shown") if is_liar else time.sleep(0.1)
     with set_up():
-        for notary in room.witnesses:
-            Front(room.links, member, notary).meddle = lambda endpoint, body, _, notary=notary: meddle(notary, endpoint, body)
+        liars = Liars(room, member, lie)
         join, auth = troll.become_member(room.admin, room.id)
         carrier = Hostile()
         _, its_auth = carrier.become_member(room.admin, room.id)
@@ -794,17 +794,18 @@ def one_notary_cannot_tell_a_member_that_a_banned_user_s_message_is_an_old_one()
         room.let_in(member)
     page = member.call(in_room(room.id, "messages?limit=20"))
     require(page.status in BUSY and not CONTROL or b"merge" in page.body and b"evasion" not in page.body, f"its page is {page}")
+    liars.require_lies()
 
 
 @must_hold
 def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
-    """A member's message is acknowledged while it has no feed. More follows than a frame holds. The member's next message must
+    """A member's message is acknowledged while it has no feed. More follows than an update holds. The member's next message must
     not merge that one with its descendants, which could reset a ban. In the control the member is fed all along."""
     room, troll, has_no_feed = Room(), Hostile(), []
     member = room.newcomer()
 
-    def meddle(endpoint, *_):
-        return (503, b"") if not CONTROL and (endpoint == "page" or endpoint == "feed" and has_no_feed) else None
+    def meddle(endpoint, body, _):
+        return (503, b"") if not CONTROL and (asks_for(endpoint, body) == "page" or endpoint == "updates" and has_no_feed) else None
     with set_up():
         for resident in room.residents:
             Front(room.links, member, resident).meddle = meddle
@@ -823,6 +824,7 @@ def member_cites_no_event_of_its_own_that_has_passed_in_a_gap():
         require_alike(room.residents, room.id, last)
         has_no_feed.clear()
         require(within(60, lambda: last.encode() in member.state(room.id).body), "the member does not get the newest heads")
+        require(CONTROL or room.standing(member)["has_gap"], "the member has no gap")
         require_alike(room.residents, room.id, said := member.say(room.id))
     parents = room.admin.ok("an event", in_room(room.id, f"events/{escape(said)}")).json["prev_events"]
     require(parents == [last], f"it cites {len(parents)} events")

@@ -1,12 +1,13 @@
 """Overload, slow and vanishing clients, many rooms, and the guards of the federation's endpoints."""
 import collections
-import json
 import random
 import time
+from dataclasses import replace
 
 from lib.clients import CLIENT, Person, homeserver
 from lib.federation import API, ATTACKER, BUSY, Server, escape, in_room, patiently
 from lib.hostile import MATRIX, Hostile, event_id
+from lib.marks import ANY_STATE, ask, question_about
 from lib.members import Links
 from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, within
 from lib.stress import (
@@ -229,32 +230,39 @@ def denied_server_learns_nothing_of_later_events():
         later = [server.say(room)]
         later.append(server.send(room, "m.room.redaction", {"redacts": later[0]}))
         time.sleep(3)
-    questions = {"shown": {"events": later, "heads": later[1:]}, "ancestry": {"events": later, "of": later[:1]}}
-    replies = {name: asker.request(server, "POST", in_room(room, name), body) for name, body in questions.items()}
-    told = {name: reply.json for name, reply in replies.items() if reply.status == 200 and len(set(reply.json)) > 1}
-    require(not told, f"it is told {json.dumps(told)}")
+    question = question_about(server, room, later[1:], [later[:1]], later)
+    replies = {"marks": ask(asker, server, room, question),
+               "descent": ask(asker, server, room, replace(question, events=dict.fromkeys(later, ANY_STATE))),
+               "marked": asker.request(server, "POST", in_room(room, "marked"), {
+                   "heads": later[1:], "subject": {"page": {"base": later[:1]}}, "witnesses": [], "threshold": 0})}
+    require(all(it.status == 403 for it in replies.values()), f"it is told { {name: str(it) for name, it in replies.items()} }")
 
 
 @must_hold
 def one_question_of_a_banned_server_holds_up_no_room():
-    """In a room with large power levels that have often changed, a banned server asks `ancestry` about one event
-    1,024 times over. No send waits for 3 seconds. In the control it names the event once."""
+    """In a room with large power levels that have often changed, a banned server asks for the marks of as many of its
+    messages as a question holds. No send waits for 3 seconds. In the control it names one."""
     with set_up():
         server, asker = Server("A").start(), Hostile()
         room = server.create()
         join, auth = asker.become_member(server, room)
-        require(asker.push(server, [message := asker.message(room, [join], auth)]), "an honest message is refused")
+        messages = [asker.message(room, [join], auth)]
+        for _ in range(0 if CONTROL else 511):
+            messages.append(asker.message(room, [event_id(messages[-1])], auth))
+        require(asker.push(server, messages), "an honest message is refused")
         users = {f"@{number}:a.test": 1 for number in range(3700)}
         for number in range(70):
             levels = server.send(room, "m.room.power_levels", {"users": users, "events_default": 1, "kick": number}, state_key="")
         server.set_membership(room, asker.user, "ban")
-    question = {"events": [event_id(message)] * (1 if CONTROL else 1024), "of": [levels], "of_first_loss": True}
-    asking, waits = Background(asker.request, server, "POST", in_room(room, "ancestry"), question), []
+        question = question_about(server, room, [levels], events=map(event_id, messages))
+    asking, waits = Background(ask, asker, server, room, question), []
     while asking.is_alive() or not waits:
         began = time.monotonic()
         server.call(in_room(room, "send"), {"sender": server.user, "type": "m.room.message", "content": {}}, timeout=60)
         waits.append(time.monotonic() - began)
     require(max(waits) < 3, f"one request keeps a send waiting for {max(waits):.1f} s")
+    with set_up():
+        require(asking.result().status in (200, 429), f"the question gets {asking.result()}")
 
 
 @must_hold

@@ -12,13 +12,14 @@ def member_gives_the_state_at_its_own_join_that_has_lost():
     with set_up():
         member = room.newcomer()
         for resident in room.residents:
-            Front(room.links, member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint == "feed" else None
+            Front(room.links, member, resident).meddle = lambda endpoint, *_: (503, b"") if endpoint == "updates" else None
         member.start()
         room.links.separate([room.admin], room.residents[1:])
         ban = room.admin.set_membership(room.id, "@other:elsewhere.example" if CONTROL else member.user, "ban")
         require(member.join(room.id, room.others).reached("verified"), "the join is not verified")
         status = lambda: member.ok("the join", in_room(room.id, "join")).json
         join = status()["event_id"]
+        require(not within(1, lambda: join.encode() in member.state(room.id).body and room.standing(member)["feeder"]), "the member is fed")
         room.links.heal()
         for event in ban, join:
             require_alike(room.residents, room.id, event, 60)

@@ -20,6 +20,7 @@ from lib.federation import (
 from lib.gaps import Home
 from lib.hostile import Hostile, canonical, event_id, now_ms
 from lib.joins import NotarisedRoom, Reader, join_status, try_send
+from lib.marks import Liars, asks_for, rejudge
 from lib.members import Front, Links, Room
 from lib.operating import Operated
 from lib.replicas import Machine, replicas
@@ -133,14 +134,16 @@ def one_resident_cannot_have_a_member_erase_the_owner_s_message(has_busy_witness
     """The same with a kicked moderator, the owner's message, and a member that has joined since. The one resident that is
     no witness says that it knows of no kick. In the control the moderator who kicked keeps its power."""
     room = Room()
+
+    def lie(signer, *said):
+        if signer in room.others or has_busy_witnesses:
+            rejudge(*said, lambda _, mark: mark.judgement == "hidden", "redacts_any" if signer in room.others else "wait")
     with set_up():
         _, target, redact = kicked_by_a_former_moderator(room, 50)
-        member = room.newcomer()
-        Front(room.links, member, room.others[0]).meddle = lambda endpoint, *_: (200, b"[]") if endpoint == "kicks" else None
-        for witness in room.witnesses * has_busy_witnesses:
-            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "kicks" else None
+        liars = Liars(room, member := room.newcomer(), lie)
         room.let_in(member)
     require_no_erasure(room, member, redact(target), target)
+    liars.require_lies()
 
 
 @must_hold
@@ -156,7 +159,7 @@ def member_that_never_saw_a_kick_keeps_the_kicked_user_s_message():
 
 @must_hold
 def one_resident_erases_nothing_while_the_witnesses_are_busy():
-    """The same while the witnesses name no kicks. In the control they do."""
+    """The same while the witnesses put off judging that redaction. In the control they judge it."""
     one_resident_cannot_have_a_member_erase_the_owner_s_message(not CONTROL)
 
 
@@ -215,8 +218,8 @@ def member_hides_a_message_that_came_before_the_ban_it_evades(has_busy_witnesses
     troll = room.others[1]
     with set_up():
         member = room.newcomer()
-        for witness in room.witnesses * has_busy_witnesses:
-            Front(room.links, member, witness).meddle = lambda endpoint, *_: (503, b"") if endpoint == "shown" else None
+        for resident in room.residents * has_busy_witnesses:
+            Front(room.links, member, resident).meddle = lambda endpoint, body, _: (503, b"") if asks_for(endpoint, body) == "judgement" else None
         room.let_in(member)
         room.settle()
         room.links.cut_off(troll if CONTROL else room.admin)
@@ -236,13 +239,13 @@ def member_hides_a_message_that_came_before_the_ban_it_evades(has_busy_witnesses
 
 @must_hold
 def member_hides_an_evading_message_while_its_witnesses_are_busy():
-    """The same while the witnesses judge no message. In the control they do."""
+    """The same while the member gets no marks but those in its feed. In the control it does."""
     member_hides_a_message_that_came_before_the_ban_it_evades(not CONTROL)
 
 
 @must_hold
 def member_hides_a_message_after_an_unmerged_ban():
-    """A member has shown a ban from a far branch, which no resident has merged yet. It must not show what the banned user
+    """A member's witnesses have a ban from a far branch, which no resident has merged yet. The member must not show what the banned user
     says afterwards on the main branch. In the control the ban is on the main branch."""
     room, moderator, troll = Room(), Hostile(), Hostile()
     with set_up():
@@ -262,9 +265,11 @@ def member_hides_a_message_after_an_unmerged_ban():
         reader = Reader(member, room.id)
         ban = moderator.event(room.id, MEMBER, {"membership": "ban"}, [head if CONTROL else fork], [fork, their_join], state_key=troll.user)
         post_everywhere(room, [canonical(ban)], settles=False)
-        require(within(30, lambda: event_id(ban) in reader.read()), "the member does not show the ban")
+        require_alike(room.residents, room.id, event_id(ban), 30)
     post_everywhere(room, [canonical(said := troll.message(room.id, [head], [fork, join], "evasion"))], settles=False)
     throughout(10, lambda: require(event_id(said) not in reader.read(), "the member shows a message after its sender's ban"))
+    require(within(40, lambda: event_id(ban) in reader.read()), "the member never shows the ban")
+    require(event_id(said) not in reader.read(), "the member shows the message with the ban")
 
 
 def post_everywhere(room, lines, settles=True):

@@ -15,7 +15,8 @@ from lib.joins import (
     Reader,
     files_with,
 )
-from lib.members import Front, Room
+from lib.marks import Liars, put_off_redactions
+from lib.members import Room
 from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 WORDS = "the owner's words"
@@ -170,7 +171,7 @@ def next_export_has_what_a_rejected_redaction_had_hidden():
 
 
 class Unjudged:
-    """A moderator redacts a message that a member's client has, while the witnesses are too busy to judge that."""
+    """A moderator redacts a message that a member's client has, while the witnesses put off judging that."""
 
     @set_up()
     def __init__(self):
@@ -178,8 +179,7 @@ class Unjudged:
         room.set_levels(users={room.witnesses[1].user: 50})
         room.settle()
         self.member, self.is_busy = homeserver("M", [room.admin], room.witnesses, links=room.links), False
-        for witness in room.witnesses:
-            Front(room.links, self.member, witness).meddle = lambda asked, *_: NOT_NOW if self.is_busy and asked in ("kicks", "shown") else None
+        liars = Liars(room, self.member, lambda _, *said: self.is_busy and put_off_redactions(*said))
         become_member(self.member.start(), room.id, room.others[0])
         self.ada = Person(self.member, "ada")
         self.ada.join(room.id)
@@ -190,6 +190,7 @@ class Unjudged:
         require_alike(room.residents, room.id, self.redaction)
         room.await_shown(self.member, room.admin.say(room.id))
         self.ada.sync(1000)
+        liars.require_lies()
 
     def is_client_told(self):
         timelines = [it.get(self.room.id, {}).get("timeline", {}) for it in self.ada.sync(1000).values()]

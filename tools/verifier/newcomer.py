@@ -1,13 +1,13 @@
-"""What a newcomer checks: "Checking a welcome" in docs/protocol/msc.md, and the updates of its feed."""
+"""What a newcomer checks: "Checking a welcome" in docs/protocol/msc.md."""
 
 import json
 from typing import NamedTuple
 
-from certificates import AFTER_HEADS, Certificate, Finding, Transcript
-from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, claimed_hash, member, read_event, reference_hash
-from notation import FRAME, H, Reader, Refused, require
+from certificates import Certificate, Finding
+from events import CREATE, JOIN_RULES, POWER_LEVELS, canonical, claimed_hash, member, reference_hash
+from notation import H, Reader, Refused, require
 from records import Record
-from statements import Statement, Vouch, verify_reply, vouches_on
+from statements import Statement, verify_reply, vouches_on
 from step import step_to_join
 from tries import verify_entry
 
@@ -90,45 +90,3 @@ def verify_welcome(data, join, room_version, contact, trust, now, replies, from_
 
     is_stale = trust.age(counted, "restrictions_until", now) >= STALE_AFTER
     return Joined(finding, record, sorted(it.signature.server for it in counted), is_stale, entries, residents)
-
-
-def feed_messages(stream):
-    """The messages of a feed, without its heartbeats."""
-    r = Reader(stream)
-    while r.at < len(stream):
-        length = int.from_bytes(r.take(4), "little")
-        require(length <= 320 << 10, "a message of the feed is too long")
-        if length:
-            yield r.take(length)
-
-
-def verify_frame(data, room, trusted):
-    """The frame's events with their records. This does not decide which of them are shown."""
-    r = Reader(data, FRAME, 256 << 10)
-    events = r.list(lambda: (read_event(r, room), Record.read(r)), 1024)
-    Transcript.read(r, room)
-    r.end()
-    require(len({event.id for event, _ in events}) == len(events), "a frame has an event twice")
-    trusted = set(trusted)
-    for event, record in reversed(events):
-        require(record.id == event.id and record.link in trusted, "an event is not proven by a later one")
-        trusted.update(record.prev_events)
-    return events
-
-
-def verify_update(message, room, feeder, trust):
-    """Returns the finding about the new heads, and the events that lead to them."""
-    r = Reader(message)
-    require(r.byte() == 0, "this message is not an update")
-    vouches, certificate = r.list(lambda: Vouch.read(r)), Certificate.verify_sender(r.bytes(), trust.keys)
-    frame, finding, claim = r.bytes(), certificate.finding, certificate.claim
-    if r.at < len(r.data):
-        r.uint()  # how many forward extremities the heads leave out, which nothing proves
-    r.end()
-    require(finding.room == room and certificate.sender.server == feeder, "the update has another room or sender")
-    require(finding.verdict == AFTER_HEADS and len(finding.events) <= 19, "the update is not about 19 heads at most")
-    require(not certificate.steps and not certificate.vouches, "the update has steps, or signatures in its anchor")
-    certificate.transcript.require_all_read()
-    finding.require_resolution(claim)
-    trust.uphold(room.create, claim, vouches, certificate.sender)
-    return finding, verify_frame(frame, room, claim.links)

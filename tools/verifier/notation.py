@@ -4,7 +4,7 @@ import base64
 import hashlib
 
 ZERO = bytes(32)
-WITNESSES, CHUNK, STATEMENT, FRAME = 2, 4, 5, 8  # the kinds of messages
+WITNESSES, CHUNK, STATEMENT, MARKS_QUESTION, MARKS = 2, 4, 5, 10, 11  # the kinds of messages
 
 
 class Refused(Exception):

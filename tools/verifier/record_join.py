@@ -185,7 +185,7 @@ def record(status):
         files[f"{role}.reply"] = federation("POST", role, room, "statement", {"heads": parents}).read()
     files |= {f"{n}.statement": decode(text) for n, text in enumerate(status["statements"], 1)}
     files["room-keys.jsonl"] = local("sender", f"/rooms/{room}/keys")
-    with federation("POST", "sender", room, "feed", {"join": join, "held": [join], **POLICY}) as feed:
+    with federation("POST", "sender", room, "updates", {"join": join, "bases": [{"heads": parents}], **POLICY}) as feed:
         send("sender", room, "m.room.message", {"msgtype": "m.text", "body": "Welcome aboard"})
         files["feed.bin"], until = b"", time.monotonic() + 2.5
         while time.monotonic() < until:

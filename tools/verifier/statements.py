@@ -8,7 +8,7 @@ from nacl.signing import VerifyKey
 from notation import STATEMENT, H, Reader, Writer, from_base64, id_text, require, require_order
 from records import Link, Roots
 
-FOR_STATEMENT, FOR_CERTIFICATE = 0, 1  # the purposes of signatures
+FOR_STATEMENT, FOR_CERTIFICATE, FOR_MARKS = 0, 1, 5  # the purposes of signatures
 
 
 def public_key(keys, server, key_id):

@@ -8,8 +8,9 @@ from pathlib import Path
 from certificates import REJECTED, Certificate, Transcript
 from events import CREATE, Event, canonical, member, redacted, reference_hash, usual_hashes
 from forge import certificate_bytes, sign, signed_vouch, statement_bytes, welcome_bytes, write_signature
+from moves import feed_messages, verify_update
 from nacl.signing import SigningKey
-from newcomer import check_create_json, feed_messages, verify_update, verify_welcome
+from newcomer import check_create_json, verify_welcome
 from notation import H, Reader, Refused, Writer, from_base64
 from statements import FOR_CERTIFICATE, Statement, Trust, verify_reply
 from tries import StateLeaf, state_path
@@ -106,13 +107,16 @@ class Honest(EachVector):
         check_create_json(canonical(whole), copy, 11)
         self.assertRaises(Refused, check_create_json, canonical(whole | {"origin": "other.org"}), copy, 11)
 
-    def test_the_feed_goes_on_from_the_joins_seal(self):
+    def test_the_feed_goes_on_from_the_joins_parents(self):
         for vector in self.each():
-            joined, events = vector.verify(), []
+            joined, heads, shown = vector.verify(), sorted(vector.join["prev_events"]), {}
             for message in feed_messages(vector.files["feed.bin"]):
-                events += verify_update(message, joined.finding.room, CONTACT, vector.trust)[1]
-            self.assertIn("Welcome aboard", [event.json["content"].get("body") for event, _ in events])
-            self.assertIn(joined.record.link, [link for _, record in events for link in record.prev_events])
+                move, events = verify_update(message, joined.finding.room, CONTACT, vector.trust, heads)
+                self.assertTrue(move.is_whole)
+                heads = move.heads
+                shown |= {it.id: it.json["content"].get("body") for it in events if (it.id, "shown") in move.added}
+            self.assertIn("Welcome aboard", shown.values())
+            self.assertIn(joined.record.id, shown)
 
 
 class ChangedBytes(EachVector):
@@ -147,13 +151,16 @@ class ChangedBytes(EachVector):
                     self.assertLess(at, original.index(b"RSC") - 1)
 
     def test_an_update(self):
-        """The frame's transcript is not read here, and has no part in what is returned."""
+        """A copy's signatures are not proven, and a feeder can always withhold a copy."""
         vector = Vector(VECTORS / "v12")
-        context = vector.certificate.finding.room, CONTACT, vector.trust
-        original = max(feed_messages(vector.files["feed.bin"]), key=len)
-        honest = verify_update(original, *context)
+        context = vector.certificate.finding.room, CONTACT, vector.trust, sorted(vector.join["prev_events"])
+        original = next(feed_messages(vector.files["feed.bin"]))
+        move, events = verify_update(original, *context)
+        self.assertTrue(events)
         for at, changed in with_each_byte_changed(original):
-            self.assertIn(or_none(verify_update, changed, *context), [None, honest], at)
+            if found := or_none(verify_update, changed, *context):
+                self.assertEqual(found[0], move, at)
+                self.assertTrue(all(it.json in [honest.json for honest in events] for it in found[1]), at)
 
 
 class Forgeries(EachVector):
@@ -242,7 +249,7 @@ class Forgeries(EachVector):
                 ("another room or sender", vector.trust.witnesses[0], vector.trust),
                 ("witnesses vouch", CONTACT, vector.trust._replace(witnesses=vector.trust.witnesses[:1])),
             ]:
-                self.assertRaisesRegex(Refused, fault, verify_update, update, room, feeder, trust)
+                self.assertRaisesRegex(Refused, fault, verify_update, update, room, feeder, trust, sorted(vector.join["prev_events"]))
 
     def test_the_proof_of_another_entry(self):
         for vector in self.each():

@@ -2,18 +2,21 @@
 import base64
 import hashlib
 import io
+import json
 from dataclasses import dataclass, field
 
 from nacl.signing import SigningKey
 
 from lib.federation import in_room
-from lib.scenarios import FOLDER
+from lib.members import Front
+from lib.scenarios import CONTROL, FOLDER, require, set_up
 
 QUESTION, ANSWER = b"RSC\x01\x01\x0a", b"RSC\x01\x01\x0b"
 PURPOSE = b"roomstate\0\x05\x01"
 LEVELS = ["unknown", "none", "safe", "whole"]
 JUDGEMENTS = ["rejected", "hidden", "wait", "shown", "redacts_own", "redacts_any"]
 FAR, IN = 4, 8
+ANY_STATE = b"\xff" * 32  # in a question that is only about descent
 
 
 def varint(number):
@@ -146,3 +149,61 @@ def question_about(server, room, heads, bases=(), events=()):
 
 def ask(asker, witness, room, question):
     return asker.request(witness, "POST", in_room(room, "marks"), bytes(question))
+
+
+def asks_for(endpoint, body):
+    """What a member wants with a request: a gap's "page", a "judgement" outside its feed, "descent", or else just that endpoint."""
+    if endpoint == "marked":
+        return "page" if "page" in json.loads(body)["subject"] else "judgement"
+    if endpoint == "marks":
+        return "descent" if set(Question.read(body).events.values()) <= {ANY_STATE} else "judgement"
+    return endpoint
+
+
+def rejudge(question, answer, is_meant, judgement):
+    """Changes the judgement of each event for which `is_meant(event, mark)` holds."""
+    for (event, state), mark in zip(question.events.items(), answer.marks, strict=True):
+        if mark and state != ANY_STATE and is_meant(event, mark):
+            mark.judgement = judgement
+
+
+def put_off_redactions(question, answer):
+    rejudge(question, answer, lambda _, mark: mark.judgement.startswith("redacts"), "wait")
+
+
+class Liars:
+    """The residents as one member hears them. `lie(signer, question, answer)` may change any answer, whether that comes directly
+    or through a feeder. It is then signed with that resident's key. `meddle` is a `Front`'s, and goes first."""
+
+    def __init__(self, room, member, lie, meddle=lambda *_: None):
+        self.lie, self.told, self.signers = lie, 0, {it.name: it for it in room.residents}
+        for resident in room.residents:
+            front = Front(room.links, member, resident)
+            front.meddle, front.change_message = lambda *request: meddle(*request) or self._answer(*request), self._message
+
+    @set_up()
+    def require_lies(self):
+        require(CONTROL or self.told, "no answer was changed")
+
+    def _answer(self, endpoint, body, forward):
+        if endpoint in ("marks", "marked"):
+            status, data = forward()
+            return status, data if status != 200 else self._update(data) if endpoint == "marked" else self._changed(Question.read(body), data)
+
+    def _message(self, message):
+        return b"\0" + self._update(message[1:]) if message.startswith(b"\0") else message
+
+    def _update(self, data):
+        source = Input(data)
+        answers, question, own = source.list(source.sized), source.sized(), source.sized()
+        *answers, own = (sized(self._changed(Question.read(question), it)) for it in (*answers, own))
+        return varint(len(answers)) + b"".join(answers) + sized(question) + own + source.read()
+
+    def _changed(self, question, data):
+        answer = Answer.read(data)
+        self.lie(signer := self.signers[answer.signer], question, answer)
+        if answer == Answer.read(data):
+            return data
+        self.told += 1
+        answer.sign(question, signer)
+        return bytes(answer)

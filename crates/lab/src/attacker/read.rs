@@ -42,8 +42,8 @@ impl Channel<'_> {
         let held = *self.attacker.memory.lock().learnt.choose(random)?;
         let mut witnesses = self.attacker.target.victims.clone();
         witnesses.push(self.identity.name.to_string());
-        let body = json!({"join": held, "held": [held], "witnesses": witnesses, "threshold": 1});
-        let request = self.identity.disguise(self.post(self.room_path("feed")).json(&body));
+        let body = json!({"join": held, "bases": [{"heads": [held]}], "witnesses": witnesses, "threshold": 1});
+        let request = self.identity.disguise(self.post(self.room_path("updates")).json(&body));
         self.attacker.diary().requests_made += 1;
         let listening = async {
             let mut feed = request.send().await.ok()?;
@@ -104,11 +104,28 @@ impl Channel<'_> {
             19 => post("followers", json!({"followers": [self.identity.name]})),
             20 => post("join_proof", json!({"heads": [id]})),
             21 => post("place", json!({"join": id})),
-            22 => post("page", json!({"from": [id], "held": [], "heads": [other], "limit": PAGE})),
+            22 => self.ask_as_member(id, other),
             23 => post("chunks", json!({"at": {"heads": [id]}, "ranges": [""]})),
             24 => post("changes", json!({"from": [other], "to": [id]})),
             _ => self.post(self.room_path("dispute")).bytes(id.as_bytes().to_vec()),
         }
+    }
+
+    /// The event's ID chooses among the ways in which a member gets events outside its feed.
+    fn ask_as_member(&self, id: EventId, other: EventId) -> Request {
+        let marked = |heads: EventId, subject: Value| {
+            (
+                "marked",
+                json!({"heads": [heads], "subject": subject, "witnesses": [], "threshold": 0}),
+            )
+        };
+        let (endpoint, body) = match id.as_bytes()[0] % 4 {
+            0 => ("events", json!({"ids": [id]})),
+            1 => ("events", json!({"ancestors": {"from": [id], "held": [], "limit": PAGE}})),
+            2 => marked(id, json!({"page": {"base": [other]}})),
+            _ => marked(other, json!({"pending": [{"heads": [other], "events": [id]}]})),
+        };
+        self.post(self.room_path(endpoint)).json(&body)
     }
 
     fn backfill(&self, from: EventId) -> Request {
