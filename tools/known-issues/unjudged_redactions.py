@@ -22,7 +22,6 @@ from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 WORDS = "the owner's words"
 
 
-NOT_NOW = 503, b'{"errcode":"M_UNKNOWN","error":"not now","retry_after_ms":500}'
 
 
 def content_of(server, room, event):

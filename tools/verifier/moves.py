@@ -6,8 +6,7 @@ from typing import Any, NamedTuple
 
 from events import Event, Room, read_signed_event
 from notation import MARKS, MARKS_QUESTION, H, Reader, id_text, require, require_order
-from records import Roots
-from statements import FOR_MARKS, Signature, Statement, Trust
+from statements import FOR_MARKS, Claim, Signature, Statement, Trust
 
 MAX_BASES, MAX_LISTED, MAX_UPDATE_BYTES = 32, 512, 256 << 10
 SAFE, WHOLE = 2, 3  # levels, without flags
@@ -61,7 +60,7 @@ class Answer(NamedTuple):
 
 class Move(NamedTuple):
     heads: list[str]
-    roots: Roots
+    claim: Claim  # about the state after the heads
     is_whole: bool
     added: list[tuple[bytes, str | None]]  # the events that the heads add to the base, each with its judgement
 
@@ -98,5 +97,5 @@ def verify_update(message: bytes, room: Room, feeder: str, trust: Trust, base: l
         added += [(event, JUDGEMENTS[first & ~IN]) for first, votes in marks.items() if votes >= trust.threshold and first & IN]
     events = copies.list(lambda: read_signed_event(copies, room), MAX_LISTED)
     copies.end()
-    move = Move(question.heads, own.claim.roots, levels[WHOLE] >= trust.threshold, added)
+    move = Move(question.heads, own.claim, levels[WHOLE] >= trust.threshold, added)
     return move, [it for it in events if it.id in dict(added)]

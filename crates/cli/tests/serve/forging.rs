@@ -175,7 +175,7 @@ impl Forger {
         keys
     }
 
-    /// Gives the update another list, with its copies, and with the witnesses' true answers to the question as it is now.
+    /// Gives the update another list, with its copies and the witnesses' true answers.
     pub fn relist(&self, update: &mut Update, ids: impl IntoIterator<Item = EventId>) {
         let ids = Vec::from_iter(ids);
         let (listed, copies) = self.in_room(move |room| {
@@ -192,8 +192,12 @@ impl Forger {
             }
             Ok(events)
         });
-        let Update { answers, shared } = update;
-        (shared.question.events, shared.copies) = (listed, pack_copies(&copies));
+        (update.shared.question.events, update.shared.copies) = (listed, pack_copies(&copies));
+        self.ask_again(update);
+    }
+
+    /// Has the same witnesses answer the question as it is now.
+    pub fn ask_again(&self, Update { answers, shared }: &mut Update) {
         let question = &shared.question;
         *answers =
             answers.iter().filter_map(|it| self.ask(&it.signature.server, question)).collect();
@@ -205,7 +209,7 @@ impl Forger {
         });
     }
 
-    fn ask(&self, witness: &str, question: &Question) -> Option<SignedAnswer> {
+    pub fn ask(&self, witness: &str, question: &Question) -> Option<SignedAnswer> {
         let path = room_path(&escape(self.room.create().room_id()).to_string(), "marks");
         let request = self.client.post(witness, path).bytes(question.to_bytes());
         let bytes = Handle::current().block_on(async { request.send().await?.bytes().await });

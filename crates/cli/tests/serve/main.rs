@@ -47,6 +47,7 @@ mod member_joins;
 mod member_safety;
 mod member_timelines;
 mod members;
+mod misfeeding;
 mod notaries;
 mod odd_inputs;
 mod operating;

@@ -1,4 +1,4 @@
-//! Witnesses answer for checked moves as their other endpoints do, and a member's rules can follow those answers.
+//! Witnesses answer for checked moves as a plain walk and their own timelines do, and a member's rules can follow those answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,12 +13,12 @@ use roomstate_certificate::{Hash, Policy};
 use roomstate_event::{EventId, Keys, VerifyingKey};
 use roomstate_federation::{ClientError, escape};
 use roomstate_protocol::feed::view::{Count, Entry, Ledger, Refusal, Selection, View, Voters};
-use roomstate_protocol::feed::wire::Shown;
+use roomstate_protocol::parents::Ancestors;
 use roomstate_room::Effect;
 use roomstate_testkit::compare::{TestRoom, resolved};
 use roomstate_testkit::line::Flaw;
 use roomstate_testkit::moderation;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::federating::import;
 use crate::harness::{Node, eventually, room_path};
@@ -27,7 +27,7 @@ use crate::source::node_and_source;
 use crate::strangers::Stranger;
 
 #[test]
-fn marks_agree_with_ancestry_and_shown_in_random_rooms() {
+fn marks_agree_with_a_walk_and_with_the_timeline_in_random_rooms() {
     let (mut judgements, mut overtaken) = (BTreeSet::new(), 0);
     for seed in 0..3 {
         let scene = Scene::new(1);
@@ -45,6 +45,7 @@ fn marks_agree_with_ancestry_and_shown_in_random_rooms() {
         for _ in 0..8 {
             overtaken += oracle.check(&mut random, &mut judgements);
         }
+        oracle.check_present();
     }
     assert_eq!(judgements.len(), 6, "{judgements:?}");
     assert!(overtaken > 10, "only {overtaken} messages were overtaken");
@@ -240,7 +241,7 @@ fn ask(
     outcome.unwrap()
 }
 
-/// A resident whose `marks` are held against its other endpoints.
+/// A resident whose `marks` are held against a plain walk, and against its own pages.
 struct Oracle<'a> {
     scene: &'a Scene,
     asker: &'a Player,
@@ -270,10 +271,7 @@ impl Oracle<'_> {
             assert_eq!(marks[id].judgement == Judgement::Rejected, is_rejected);
         }
         let shown_now = self.shown(&heads);
-        for (id, shown) in &shown_now {
-            let is_waiting = marks[id].judgement == Judgement::Wait && *shown != Judgement::Hidden;
-            assert!(is_waiting || marks[id].judgement == *shown, "{:?} {shown:?}", marks[id]);
-        }
+        assert!(shown_now.iter().all(|(id, it)| marks[id].judgement == *it));
 
         let mut overtaken = 0;
         for (index, base) in bases.iter().enumerate() {
@@ -292,7 +290,13 @@ impl Oracle<'_> {
             let dropped = ids.iter().filter(|it| !marks[it].is_in && !marks[it].is_new_for(index));
             let keeps = dropped.into_iter().all(|it| self.effect(it) != Effect::Restricts);
             assert_eq!(level, if keeps { Level::Whole } else { Level::None });
-            for (id, _) in self.shown(&base[0]).iter().filter(|it| keeps && shown_now[it.0] < *it.1)
+            // One that waits now may be shown or hidden.
+            let has_fallen =
+                |id, before| shown_now[id] < before && shown_now[id] != Judgement::Wait;
+            for (id, _) in self
+                .shown(&base[0])
+                .iter()
+                .filter(|it| keeps && *it.1 != Judgement::Wait && has_fallen(it.0, *it.1))
             {
                 assert!(list.contains(id), "{id} is overtaken");
                 overtaken += 1;
@@ -305,7 +309,19 @@ impl Oracle<'_> {
         self.room.effect_at(self.room.position(id).unwrap())
     }
 
-    /// `shown` leaves those out too.
+    /// At the resident's own heads, the marks show what its pages do.
+    fn check_present(&mut self) {
+        let (node, scene) = (&self.scene.residents[0], self.scene);
+        scene.say(0);
+        let heads = node.get(&scene.path("state?inline=false")).json["heads"].take();
+        self.room = scene.sketch(0).room;
+        let page = node.get(&scene.path("messages?limit=500")).json["events"].to_string();
+        for (id, judgement) in self.shown(&serde_json::from_value::<Vec<_>>(heads).unwrap()) {
+            let is_shown = page.contains(&format!(r#""event_id":"{id}""#));
+            assert_eq!(is_shown, judgement >= Judgement::Shown, "{id} is {judgement:?}");
+        }
+    }
+
     fn without_ancestors(&self, mut ids: Vec<EventId>) -> Vec<EventId> {
         ids.sort_by_key(|it| self.room.position(it));
         let pair = [ids[0], ids[ids.len() - 1]].map(|it| self.room.position(&it).unwrap());
@@ -323,33 +339,19 @@ impl Oracle<'_> {
     }
 
     fn ancestry(&self, of: &[EventId]) -> Vec<bool> {
-        serde_json::from_value(self.post("ancestry", json!({"events": self.ids, "of": of})))
-            .unwrap()
+        let (position, mut ancestors) =
+            (|id| self.room.position(id).unwrap(), Ancestors::default());
+        ancestors.add(&Vec::from_iter(of.iter().map(position)), |it| self.room.prev_events_at(it));
+        self.ids.iter().map(|id| ancestors.contains(position(id))).collect()
     }
 
-    fn shown(&self, heads: &[EventId]) -> BTreeMap<EventId, Judgement> {
-        let messages =
-            Vec::from_iter(self.ids.iter().filter(|it| self.effect(it) == Effect::Message));
-        let shown = self.post("shown", json!({"events": messages, "heads": heads}));
-        let judgement = |shown| match shown {
-            Shown::No => Judgement::Hidden,
-            Shown::Yes => Judgement::Shown,
-            Shown::RedactsOwn => Judgement::RedactsOwn,
-            Shown::RedactsAny => Judgement::RedactsAny,
-        };
-        let shown = serde_json::from_value::<Vec<Shown>>(shown).unwrap();
-        messages.into_iter().copied().zip(shown.into_iter().map(judgement)).collect()
-    }
-
-    fn post(&self, endpoint: &str, body: Value) -> Value {
-        let (server, mut answer) = (&self.asker.server, Err(String::new()));
-        eventually(|| {
-            let request =
-                server.client.post(&self.scene.residents[0].name, self.scene.remote_path(endpoint));
-            answer = server.ask(request.json(&body));
-            !answer.as_ref().is_err_and(|it| it.starts_with("429"))
-        });
-        answer.unwrap()
+    /// The judgements of the messages, in a question without bases.
+    fn shown(&mut self, heads: &[EventId]) -> BTreeMap<EventId, Judgement> {
+        let messages = Vec::from_iter(
+            self.ids.iter().copied().filter(|it| self.effect(it) == Effect::Message),
+        );
+        let marks = self.marks(heads, &[], &messages).answer.marks;
+        messages.into_iter().zip(marks.into_iter().map(|it| it.unwrap().judgement)).collect()
     }
 }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use axum::Router;
-use roomstate_certificate::marks::{Question, Span};
+use roomstate_certificate::marks::{Listed, Question, Span};
 use roomstate_certificate::{Claim, Hash, Link, Statement};
 use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{ClientError, Request, escape};
@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use crate::catching_up::take_snapshot;
 use crate::harness::{Node, eventually};
+use crate::prying::{marked, page, pending};
 use crate::scene::{MEMBER, Player, Scene};
 use crate::strangers::Stranger;
 
@@ -71,11 +72,13 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         create: EventId::from_bytes([7; 32]),
         claim: Claim::Seal(Link { id: last, seal: Hash::EMPTY }),
     };
-    let feed = json!({"join": create, "held": [create], "witnesses": [], "threshold": 1});
+    let feed =
+        json!({"join": create, "bases": [{"heads": [create]}], "witnesses": [], "threshold": 1});
     let (ids, at_last) =
         ([*message.as_bytes(), *last.as_bytes()].concat(), format!("?event_id={last}"));
     let (bases, events) = (vec![vec![*create]], Vec::new());
     let marks = Question { create: *create, heads: vec![last], bases, span: Span::ALL, events };
+    let descent = Question { events: vec![Listed::bare(*message)], ..marks.clone() };
     let in_room = [
         ("heads", get(""), Room),
         ("heads", get("?as_removed=true"), Readers),
@@ -88,18 +91,16 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("offer", PostBytes(Vec::new()), Others),
         ("overlooked", PostBytes(Vec::new()), Others),
         ("gossip", get(""), Room),
-        ("feed", Post(feed), Room),
-        ("page", Post(json!({"from": [last], "held": [], "heads": [last], "limit": 9})), Room),
-        ("page", Post(json!({"from": [last], "held": [], "heads": [create], "limit": 9})), Room),
+        ("updates", Post(feed), Room),
+        ("marked", Post(marked(&[last], page(&[*create]))), Room),
+        ("marked", Post(marked(&[*create], pending(&[*create], &[*message]))), Readers),
         ("chunks", Post(json!({"at": heads, "ranges": [""]})), Room),
         ("banned", Post(json!({"at": heads})), Room),
         ("changes", Post(json!({"from": [create], "to": [last]})), Room),
         ("history", Post(heads.clone()), Room),
         ("place", Post(json!({"join": last})), Readers),
-        ("ancestry", Post(json!({"events": [message], "of": [last]})), Readers),
-        ("shown", Post(json!({"events": [message], "heads": [last]})), Readers),
         ("marks", PostBytes(marks.to_bytes()), Readers),
-        ("kicks", Post(json!([message])), Room),
+        ("marks", PostBytes(descent.to_bytes()), Readers),
         ("events", Post(json!({"ids": [message]})), Readers),
         ("events", Post(json!({"ancestors": {"from": [last], "held": [], "limit": 9}})), Room),
         ("records", Post(json!({"from": [last], "to": message})), Room),
@@ -212,8 +213,8 @@ pub fn answers_about(
         let ask = async || {
             let mut response =
                 request(scene, player, &subject, &route, method.clone()).send().await?;
-            // A feed has no end. Its first frame has the room's events.
-            match route.ends_with("/feed") {
+            // A feed has no end. Its first update has the room's events.
+            match route.ends_with("/updates") {
                 true => Ok(response.chunk().await?.unwrap_or_default()),
                 false => response.bytes().await,
             }
