@@ -74,14 +74,11 @@ impl Lies {
         });
         if ways.contains(&Way::Feed) {
             let change = change.clone();
-            resident.on("updates", move |exchange| {
-                let change = change.clone();
-                exchange.feed(move |mut message| {
-                    if let Message::Update(update) = &mut message {
-                        change(update);
-                    }
-                    message
-                })
+            resident.on_feeds(move |mut message| {
+                if let Message::Update(update) = &mut message {
+                    change(update);
+                }
+                message
             });
         }
         if ways != [Way::Feed] {

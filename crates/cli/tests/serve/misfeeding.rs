@@ -132,20 +132,7 @@ impl Stage {
         assert!(ids.windows(2).all(|it| it[0] != it[1]), "an event has come twice");
     }
 
-    /// A trick meets only the feeds that begin after it is set.
-    fn restart_feed(&mut self) {
-        let (script, before) =
-            (self.feeder().script.clone(), self.feeder().script.asked("updates").len());
-        eventually(|| {
-            self.member.kill();
-            self.member.start();
-            eventually(|| self.standing()["feeder"].is_string());
-            script.asked("updates").len() > before
-        });
-    }
-
     fn assert_outlasts_the_lies(mut self) {
-        self.restart_feed();
         self.assert_follows_a_moderator();
         assert_ne!(self.lies.count(), 0);
     }
@@ -187,7 +174,6 @@ fn a_feeder_that_leaves_out_an_overtaken_message_does_not_keep_it_beside_its_ban
             forger.relist(update, listed.into_iter().filter(|it| *it != evasion));
         }
     });
-    stage.restart_feed();
     let mut sketch = stage.scene.sketch(0);
     let ban = sketch.set_membership(&moderator, fork, &stage.troll.user, "ban");
     stage.scene.deliver(0, &mut sketch);
@@ -277,20 +263,13 @@ fn a_member_that_misses_every_other_move_misses_no_event() {
     let moves = Arc::<AtomicUsize>::default();
     for rogue in &stage.cast.rogues {
         let moves = moves.clone();
-        rogue.on("updates", move |exchange| {
-            let moves = moves.clone();
-            exchange.feed(move |message| match &message {
-                Message::Update(it)
-                    if !it.shared.question.events.is_empty()
-                        && moves.fetch_add(1, Ordering::SeqCst) % 2 == 0 =>
-                {
-                    Message::Heartbeat
-                }
-                _ => message,
-            })
+        rogue.on_feeds(move |message| {
+            let lists_some =
+                matches!(&message, Message::Update(it) if !it.shared.question.events.is_empty());
+            let is_lost = lists_some && moves.fetch_add(1, Ordering::SeqCst) % 2 == 0;
+            if is_lost { Message::Heartbeat } else { message }
         });
     }
-    stage.restart_feed();
     stage.assert_follows_a_moderator();
     assert!(moves.load(Ordering::SeqCst) >= 2);
 }

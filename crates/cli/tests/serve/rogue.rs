@@ -45,8 +45,10 @@ pub struct Rogue {
 pub struct Script {
     asked: Mutex<Vec<Asked>>,
     tricks: Mutex<Vec<(&'static str, Trick)>>,
+    feed_trick: Mutex<Option<FeedTrick>>,
 }
 
+type FeedTrick = Arc<dyn Fn(Message) -> Message + Send + Sync>;
 type Trick = Arc<dyn Fn(Exchange) -> BoxFuture<'static, Response> + Send + Sync>;
 
 #[derive(Clone)]
@@ -231,6 +233,11 @@ impl Rogue {
         self.script.tricks.lock().push((endpoint, Arc::new(move |it| trick(it).boxed())));
     }
 
+    /// From now on, `trick` changes each message of its feeds, also of those that are open.
+    pub fn on_feeds(&self, trick: impl Fn(Message) -> Message + Send + Sync + 'static) {
+        *self.script.feed_trick.lock() = Some(Arc::new(trick));
+    }
+
     /// From now on, its templates have this in one field.
     pub fn offer_with(&self, field: &'static str, value: Value) {
         self.on("make_join", move |exchange| {
@@ -272,6 +279,7 @@ impl Script {
     /// Drops all tricks, and all that was asked.
     pub fn start_over(&self) {
         self.tricks.lock().clear();
+        self.feed_trick.lock().take();
         self.asked.lock().clear();
     }
 }
@@ -331,6 +339,13 @@ async fn intercept(State(script): State<Arc<Script>>, request: Request, next: Ne
     let exchange = Exchange { asked, request: Request::from_parts(head, Body::from(body)), next };
     match trick {
         Some((_, trick)) => trick(exchange).await,
+        None if exchange.asked.endpoint == "updates" => {
+            let change = move |message| {
+                let trick = script.feed_trick.lock().clone();
+                trick.into_iter().fold(message, |message, trick| trick(message))
+            };
+            exchange.feed(change).await
+        }
         None => exchange.answer().await,
     }
 }
