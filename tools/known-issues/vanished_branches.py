@@ -28,8 +28,15 @@ def follow_after_a_vanished_ban(room, member, membership="ban"):
         time.sleep(20)
         for server in feeder, room.witnesses[1], member:
             server.kill()
-    member.is_upgraded = not CONTROL
-    member.start()
+    if isinstance(member, Upgraded) and not CONTROL:
+        for server in member, room.admin, room.witnesses[2], room.others[1]:
+            server.kill()
+            server.is_upgraded = True
+            server.launch()
+            server is member or server.require_ready()
+        member.require_ready()
+    else:
+        member.start()
     room.links.heal()
     event = room.admin.say(room.id)
     is_shown = within(60, lambda: event.encode() in member.call(in_room(room.id, "timeline?limit=50")).body)
@@ -81,8 +88,8 @@ def member_of_notaries_talks_on_although_its_state_event_s_parent_has_vanished()
 
 @must_hold
 def upgraded_member_passes_on_a_vanished_ban():
-    """All servers run e11930f4, whose members store no signatures in their timelines, but fetch spare copies of such a ban. The member is
-    upgraded after the holders have vanished. In the control it is not."""
+    """All servers run e11930f4, whose members store no signatures in their timelines, but fetch spare copies of such a ban. The others are
+    upgraded after the holders have vanished. In the control they are not."""
     class Earlier(Upgraded):
         earlier = "ROOMSTATE_E11930F4_BIN"
 
