@@ -11,7 +11,7 @@ use roomstate_lab::loopback::Network;
 use roomstate_protocol::feed::updates::Message;
 use serde_json::{Value, json};
 
-use crate::federating::through;
+use crate::federating::{resolved, through};
 use crate::forging::{ALL_WAYS, Lies, Way};
 use crate::harness::{Node, eventually};
 use crate::members::Reader;
@@ -75,7 +75,7 @@ impl Stage {
     }
 
     fn until_all_hold_the_room(&self) {
-        let all = crate::federating::resolved(&self.scene.residents[0]);
+        let all = resolved(&self.scene.residents[0]).as_u64().unwrap() as usize;
         eventually(|| {
             self.cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= all)
         });
