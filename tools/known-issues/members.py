@@ -404,7 +404,7 @@ def second_user_who_joins_as_the_first_leaves_can_talk():
     room = Room()
     member, is_far, delayed = room.newcomer(), [], []
     for resident in room.residents:
-        Front(room.links, member, resident).meddle = lambda endpoint, *_: delayed.append(time.sleep(3)) if is_far and endpoint == "marked" else None
+        Front(room.links, member, resident).meddle = lambda endpoint, body, _: delayed.append(time.sleep(3)) if is_far and asks_for(endpoint, body) == "page" else None
     with set_up():
         second = user_of(room.let_in(member), "second")
         is_far.append(True)

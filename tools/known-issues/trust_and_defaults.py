@@ -107,11 +107,11 @@ def kicked_by_a_former_moderator(room, level):
     return event_id(theirs), ours, redact
 
 
-def require_no_erasure(room, member, redaction, target):
+def require_no_erasure(room, member, redaction, target, is_judged=True):
     with set_up():
         require_alike(room.residents, room.id, redaction)
         room.await_shown(member, room.admin.say(room.id))
-        room.await_calm(member)
+        is_judged and room.await_calm(member)
         require(all(content_of(it, room.id, target) for it in room.residents), "a resident obeys the redaction")
     time.sleep(2)
     require(content_of(member, room.id, target), "the member has erased a message that all residents keep")
@@ -142,7 +142,7 @@ def one_resident_cannot_have_a_member_erase_the_owner_s_message(has_busy_witness
         _, target, redact = kicked_by_a_former_moderator(room, 50)
         liars = Liars(room, member := room.newcomer(), lie)
         room.let_in(member)
-    require_no_erasure(room, member, redact(target), target)
+    require_no_erasure(room, member, redact(target), target, not has_busy_witnesses)
     liars.require_lies()
 
 

@@ -42,8 +42,6 @@ def upgraded_member_hides_a_stored_message_that_evades_a_ban():
         member.name_as("witness", room.witnesses)
         room.links.attach(member)
         member.is_upgraded = CONTROL
-        for resident in room.residents * CONTROL:
-            upgrade(resident)
         room.let_in(member)
         room.settle()
         room.links.cut_off(room.admin)

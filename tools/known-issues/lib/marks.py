@@ -153,7 +153,7 @@ def ask(asker, witness, room, question):
 
 def asks_for(endpoint, body):
     """What a member wants with a request: a gap's "page", a "judgement" outside its feed, "descent", or else just that endpoint."""
-    if endpoint == "marked":
+    if endpoint == "marked" and json.loads(body):
         return "page" if "page" in json.loads(body)["subject"] else "judgement"
     if endpoint == "marks":
         return "descent" if set(Question.read(body).events.values()) <= {ANY_STATE} else "judgement"

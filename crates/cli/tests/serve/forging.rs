@@ -86,7 +86,7 @@ impl Lies {
                 let (change, way) = (change.clone(), Way::of(&exchange.asked));
                 exchange.changed(async move |bytes| {
                     let mut update = Update::from_bytes(bytes).unwrap();
-                    if ways.contains(&way) {
+                    if way.is_some_and(|it| ways.contains(&it)) {
                         change(&mut update);
                     }
                     *bytes = update.to_bytes();
@@ -125,11 +125,11 @@ impl Lies {
 }
 
 impl Way {
-    /// Of a request for `marked`.
-    pub fn of(asked: &Asked) -> Self {
-        match serde_json::from_slice::<MarkedRequest>(&asked.body).unwrap().subject {
-            Subject::Page { .. } => Self::Page,
-            Subject::Pending(_) => Self::Pending,
+    /// Of a request for `marked`, unless that only probes whether the endpoint exists.
+    pub fn of(asked: &Asked) -> Option<Self> {
+        match serde_json::from_slice::<MarkedRequest>(&asked.body).ok()?.subject {
+            Subject::Page { .. } => Some(Self::Page),
+            Subject::Pending(_) => Some(Self::Pending),
         }
     }
 }

@@ -318,7 +318,13 @@ impl Oracle<'_> {
         let page = node.get(&scene.path("messages?limit=500")).json["events"].to_string();
         for (id, judgement) in self.shown(&serde_json::from_value::<Vec<_>>(heads).unwrap()) {
             let is_shown = page.contains(&format!(r#""event_id":"{id}""#));
-            assert_eq!(is_shown, judgement >= Judgement::Shown, "{id} is {judgement:?}");
+            assert_eq!(
+                is_shown,
+                judgement >= Judgement::Shown,
+                "{id} is {judgement:?} {:?} {}",
+                self.room.event(&id).unwrap().unwrap().to_json(),
+                node.get(&scene.path("state?inline=false")).json["unmerged"]
+            );
         }
     }
 

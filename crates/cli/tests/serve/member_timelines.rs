@@ -681,7 +681,7 @@ impl Gapped {
 
     fn pages_asked(&self) -> usize {
         let asked = self.cast.rogues.iter().flat_map(|rogue| rogue.script.asked("marked"));
-        asked.filter(|it| Way::of(it) == Way::Page).count()
+        asked.filter(|it| Way::of(it) == Some(Way::Page)).count()
     }
 
     pub fn has_gap(&self) -> bool {

@@ -281,8 +281,8 @@ fn a_member_that_is_killed_after_each_page_of_a_gap_and_loses_its_feeder_gets_ev
     for rogue in &stage.cast.rogues {
         let allowed = allowed.clone();
         rogue.on("marked", move |exchange| {
-            let goes_on =
-                Way::of(&exchange.asked) != Way::Page || allowed.swap(false, Ordering::SeqCst);
+            let goes_on = Way::of(&exchange.asked) != Some(Way::Page)
+                || allowed.swap(false, Ordering::SeqCst);
             async move { if goes_on { exchange.answer().await } else { not_now() } }
         });
     }

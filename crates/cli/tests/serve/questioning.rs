@@ -1,4 +1,4 @@
-//! Strangers who ask a witness more costly questions than it has time for.
+//! Servers that ask a witness more costly questions than it has time for.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,6 +11,7 @@ use roomstate_protocol::witness::{Question, WitnessReply};
 
 use crate::harness::eventually;
 use crate::rogue::{Cast, room_of};
+use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 const EVENTS: usize = 30_000;
@@ -58,20 +59,20 @@ fn ids(cast: &Cast, positions: &[usize]) -> Vec<EventId> {
 
 #[test]
 fn feeds_get_only_a_share_of_a_witness_s_time_and_newcomers_are_answered_beyond_it() {
-    let cast = witness(32_768);
+    let mut cast = witness(32_768);
+    let scene = Scene::around(cast.honest.remove(0), &cast.room.manifest.room_id);
+    let player = scene.add_player();
+    cast.honest = scene.residents;
     let last = cast.room.events.len() - 1;
     let back = |_| last - rand::random_range(100..2500);
-    let asker = Stranger::serving(Router::new());
-    let (create, keys) = (&cast.room.events[0], cast.room.servers.signing_keys());
-    let founder = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
-    let feeder = asker.as_another(founder.clone());
-    flood(&asker, "merges for feeds are over their budget", || {
+    let (create, feeder) = (&cast.room.events[0], &player.server);
+    flood(feeder, "merges for feeds are over their budget", || {
         let heads =
             BTreeSet::from_iter(ids(&cast, &Vec::from_iter((0..6).map(back).chain([last]))));
         let (heads, bases, events) = (Vec::from_iter(heads), Vec::new(), Vec::new());
         let question =
             marks::Question { create: create.id(), heads, bases, span: Span::ALL, events };
-        post(&cast, &feeder, "marks").bytes(question.to_bytes())
+        post(&cast, &feeder.client, "marks").bytes(question.to_bytes())
     });
     let question = Question::Heads(ids(&cast, &[last - 900, last]));
     ask(&cast, &Stranger::serving(Router::new()), &question).unwrap();

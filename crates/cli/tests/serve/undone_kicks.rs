@@ -25,6 +25,7 @@ struct Stage {
     target: EventId,
     redactions: Arc<Mutex<Vec<EventId>>>,
     lies: Lies,
+    is_put_off: bool,
 }
 
 impl Stage {
@@ -41,9 +42,19 @@ impl Stage {
         scene.set_membership(0, &scene.admin(0), "join");
         let [senior, junior] = [(); 2].map(|()| scene.add_player());
         let (reader, target) = (Reader::new(&scene.room_id), scene.say(0));
-        let (redactions, lies) = Default::default();
-        let mut stage =
-            Self { cast, scene, member, reader, senior, junior, target, redactions, lies };
+        let (redactions, lies, is_put_off) = Default::default();
+        let mut stage = Self {
+            cast,
+            scene,
+            member,
+            reader,
+            senior,
+            junior,
+            target,
+            redactions,
+            lies,
+            is_put_off,
+        };
         stage.set_senior_s_level(100);
         stage.target = stage.settle();
         stage
@@ -59,8 +70,10 @@ impl Stage {
     fn settle(&mut self) -> EventId {
         let said = self.scene.say(0);
         self.reader.until(&self.member, &said.to_string());
+        // An event that waits for its judgement counts as a gap.
         eventually(|| {
-            self.member.get(&self.scene.path("state")).json["member"]["has_gap"] == false
+            self.is_put_off
+                || self.member.get(&self.scene.path("state")).json["member"]["has_gap"] == false
         });
         said
     }
@@ -122,7 +135,8 @@ impl Stage {
         }
     }
 
-    fn have_all_judge(&self, judgement: Judgement) {
+    fn have_all_judge(&mut self, judgement: Judgement) {
+        self.is_put_off = judgement == Judgement::Wait;
         self.have_judged(&self.cast.rogues, judgement);
     }
 }
