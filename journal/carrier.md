@@ -71,6 +71,16 @@ Our own users' events get no such hold, since that refusal means that the follow
 | Judge by the follower's newest events that we hold | They need not be its extremities, and a wrong guess lifts a ban |
 | Have the witness join by itself | Nobody has asked for that event |
 
-## What remains
+## A backlog that outgrows the list
 
-Of a backlog of more than 2,048 events that waits for two hours, members' events are given up although the alert is raised. Keeping them without blocking our users' takes a second place in the log for each follower.
+A follower's list has 4,096 places, and any member can cause a hold. So the first version gave up other servers' events after two hours once the list was half full, and lost acknowledged events.
+
+| Option | Result |
+|---|---|
+| Never give up | A member fills the list, and our users' events wait in the log although the follower would take them |
+| Stop reading other servers' events at half of the list | Ours pass, but one member's dropped events hold back every other member's |
+| Keep the rows on disk, and only a part in memory | The table has no limit |
+| **Shelve them** | Chosen |
+
+During a hold, another server's event that is lacking and has 2,048 before it leaves the list. The follower's row keeps the first and the last such event, and that stretch of the log is read again once the list has room.
+The oldest events stay on the list, since they are the parents of the rest. Events of that stretch which had arrived are sent once more. A withdrawal puts the whole stretch back on the list first, as it does with unread events.

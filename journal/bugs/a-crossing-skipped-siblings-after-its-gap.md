@@ -7,11 +7,15 @@ The messages below that event never got a state, and no user of ours saw them.
 
 **Cause.** A cut never had more events than the source had forward extremities, since each costs a request for a whole state. With one extremity, two siblings were too many.
 
-**Fix.** Events right after a gap that cite the same parents count as one, up to eight events in a cut. They have the same state before them, so the source vouches for nothing more.
-Allowing any eight events was not tried. It would also take old states from late branches, and a refusal of one of those would hold up the whole crossing.
+**First fix.** Events right after a gap that cite the same parents counted as one, up to eight. That still skipped branches with different parents, and a ninth sibling.
+A third case was found later. Synapse keeps purged state events, but has no state at them. After four such refusals the cut jumped to the forward extremities, and skipped every message since the gap.
 
-**Test.** `assumed::a_cut_skips_no_siblings_after_a_gap_unless_they_are_many`, and the scenario `siblings-right-after-a-gap-are-shown` with a real Synapse.
+**Fix.** A cut is no longer chosen for being narrow. `Room::ascent` walks up the waiting past of the source's extremities, and a state is assumed wherever an event would get none from its parents.
+Siblings share one request. If the source refuses an event, its children are asked for instead.
 
-**Cost.** One request for a state for each sibling.
+Any member can make such events, and each costs a whole state. So this *full* cut has limits: a minute, eight million entries, and a rest of ten times what it took. Beyond them the narrow cut is made as before.
+So it is after a state that the room cannot use, lest one old branch stop the room. Giving the skipped events the later state would need no request, but would judge them, and who may read them, by a state that was never theirs.
 
-**What remains.** If a gap ends amid branches with different parents, or with more than eight siblings, the events up to their merge are still skipped.
+**Tests.** `assumed::an_ascent_gives_a_state_to_all_that_leads_to_the_tips`, and the three scenarios of `siblings_after_gaps.py` with a real Synapse.
+
+**What remains.** Events are skipped beyond those limits, with a warning in the log, and between two gaps that follow one another.

@@ -74,7 +74,7 @@ pub(super) fn is_passing(error: &ClientError) -> bool {
 }
 
 /// Those of the events that neither the room nor `copies` has, in order.
-async fn lacking(
+pub(super) async fn lacking(
     source: RemoteHistory<'_>,
     mut ids: Vec<EventId>,
     copies: &Unchecked,

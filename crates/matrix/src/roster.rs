@@ -39,11 +39,15 @@ pub(super) struct Follower {
     /// Whether that place is a guess, and the follower has yet to be asked what it lacks from before it.
     #[serde(default)]
     pub is_guessed: bool,
+    /// The first and the last event of a stretch of the log that has to be read again, since owed events in it
+    /// have been [shelved](roomstate_protocol::delivery::Change::Shelved).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shelf: Option<[EventId; 2]>,
 }
 
 impl Follower {
     pub fn new(share: Share, after: EventId) -> Self {
-        Self { share, after, is_rewound: false, is_guessed: false }
+        Self { share, after, is_rewound: false, is_guessed: false, shelf: None }
     }
 }
 

@@ -1,6 +1,7 @@
-//! Choosing where to assume a source's state, and doing so.
+//! Assuming a source's states.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, now_ms};
@@ -8,6 +9,7 @@ use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::Position;
 use roomstate_room::assumed::{Assumption, Origin, Source, Standing, Unchecked};
 
+use super::cuts::{Cut, Cutter, States, narrow_cut};
 use super::forgeries::{fetch_unforged_state, forged_among};
 use super::own_events::{
     first_missed, known_extremities, stranded, stranded_beside, unknown_settings,
@@ -15,26 +17,21 @@ use super::own_events::{
 use crate::RemoteHistory;
 use crate::remote_state::{fetch_one, is_passing};
 
-/// After so many cuts with an event at which the source has no state, its extremities are the cut.
-const MAX_CUTS: usize = 4;
-
-/// The source's state before each of some events, oldest first.
-type States = Vec<(EventId, Vec<EventId>)>;
-
 /// Gives a state to those of the source's forward extremities that can be read. The source has had
 /// time to hear of the events before `settled`, but had not shown those that are `unconfirmed`.
 pub(super) async fn cross(
     source: RemoteHistory<'_>,
+    cutter: &mut Cutter,
     (tips, are_all): (&[EventId], bool),
     (settled, mut unconfirmed): (Position, Vec<Position>),
 ) -> Result<(), ClientError> {
     let mut copies = Unchecked::new();
     let lacking = lacking_among(source, tips, &mut copies).await?;
-    let states = states_at_cut(source, lacking, &mut copies).await?;
+    let Cut { states, dead_ends } = cutter.cut(source, lacking, &mut copies).await?;
     if states.is_empty() {
         return Ok(());
     }
-    let known = HashSet::from_iter(states.iter().flat_map(|it| &it.1).copied());
+    let known = HashSet::from_iter(states.iter().flat_map(|it| &*it.1).copied());
     let (unknown, mut earlier) = (unknown_settings(source, &known).await?, States::new());
     for event in stranded(source, tips.to_vec(), known.clone()).await? {
         earlier.extend(states_below(source, event, &mut copies).await?);
@@ -52,7 +49,7 @@ pub(super) async fn cross(
         stand_ins.retain(|id| !tips.contains(id));
         let origin = Origin { source: Source::Named(name.clone()), made_at_ms: now_ms() };
         for (at, state) in former {
-            let (end, origin) = (room.end(), origin.clone());
+            let (end, origin, state) = (room.end(), origin.clone(), state.to_vec());
             room.assume_state(
                 &Assumption { at, state, stand_ins: stand_ins.clone(), origin },
                 &copies,
@@ -61,9 +58,9 @@ pub(super) async fn cross(
             reached.retain(|id| room.position(id) >= Some(end) && !tips.contains(id));
             stand_ins.splice(..0, reached);
         }
-        let assumption_of = |(at, state)| Assumption {
+        let assumption_of = |(at, state): (EventId, Arc<[EventId]>)| Assumption {
             at,
-            state,
+            state: state.to_vec(),
             stand_ins: stand_ins.clone(),
             origin: origin.clone(),
         };
@@ -75,8 +72,12 @@ pub(super) async fn cross(
         for at in stranded_beside(room, states[0].0, &states[0].1)? {
             room.assume_state(&assumption_of((at, states[0].1.clone())), &copies)?;
         }
-        for assumption in states.into_iter().map(assumption_of) {
+        for mut assumption in states.into_iter().map(assumption_of) {
             let at = assumption.at;
+            if !dead_ends.is_empty() {
+                let passed = room.heads().into_iter().filter(|id| dead_ends.contains(id));
+                assumption.stand_ins.splice(..0, passed.filter(|id| !tips.contains(id)));
+            }
             match room.assume_state(&assumption, &copies)? {
                 Standing::InForce => {
                     let is_taken =
@@ -85,13 +86,16 @@ pub(super) async fn cross(
                         Vec::from_iter(assumption.state.iter().filter(|id| !is_taken(id)));
                     tracing::warn!(room = room.room_id().as_str(), from = %name, ?left_out, "assuming the state before {at}");
                 }
-                Standing::Unusable(flaw) => return Err(JobError::invalid(flaw)),
+                Standing::Unusable(flaw) => return Ok(Some(flaw)),
                 Standing::Incomplete(_) | Standing::Superseded { .. } => {}
             }
         }
-        Ok(())
+        Ok(None)
     };
-    source.room.run(Priority::Bulk, assume).await?;
+    if let Some(flaw) = source.room.run(Priority::Bulk, assume).await? {
+        cutter.note_unusable();
+        return Err(JobError::invalid(flaw).into());
+    }
     source.matrix.sync.room(source.room).tell_partners();
     Ok(())
 }
@@ -114,7 +118,7 @@ async fn states_at_withdrawn_crossings(
     let mut states = States::new();
     for at in source.room.run(Priority::Bulk, look).await? {
         match fetch_unforged_state(source, at, copies).await {
-            Ok(state) => states.push((at, state)),
+            Ok(state) => states.push((at, state.into())),
             Err(error) if is_passing(&error) => return Err(error),
             Err(_) => {}
         }
@@ -129,7 +133,7 @@ async fn states_below(
     copies: &mut Unchecked,
 ) -> Result<States, JobError> {
     let id = event.id();
-    if let Ok(states) = states_at_cut(source, vec![event], copies).await {
+    if let Ok(states) = narrow_cut(source, vec![event], copies, Vec::new()).await {
         return Ok(states);
     }
     // It may have merged branches, so that no single event lies between it and the gaps.
@@ -138,7 +142,7 @@ async fn states_below(
         ids.iter().take(RemoteHistory::MAX_ASKED).map(|id| room.held(id)).collect()
     };
     let after_gaps = source.room.run(Priority::Bulk, look).await?;
-    Ok(states_at_cut(source, after_gaps, copies).await.unwrap_or_default())
+    Ok(narrow_cut(source, after_gaps, copies, Vec::new()).await.unwrap_or_default())
 }
 
 /// The tips that have no position here. One that the room would not take joins `copies`.
@@ -164,36 +168,4 @@ async fn lacking_among(
         }
     }
     Ok(lacking)
-}
-
-async fn states_at_cut(
-    source: RemoteHistory<'_>,
-    tips: Vec<Pdu>,
-    copies: &mut Unchecked,
-) -> Result<States, ClientError> {
-    let (mut avoided, mut states) = (Vec::new(), States::new());
-    for cuts_left in (0..=MAX_CUTS).rev() {
-        if cuts_left == 0 {
-            avoided.extend(tips.iter().flat_map(Pdu::prev_events));
-        }
-        let (from, above) = (tips.clone(), avoided.clone());
-        let choose = move |room: &mut LiveRoom| Ok(room.narrowest_cut(&from, &above)?);
-        let cut = source.room.run(Priority::Bulk, choose).await?;
-        let mut known = std::mem::take(&mut states);
-        for &at in &cut {
-            let state = match known.iter().position(|it| it.0 == at) {
-                Some(index) => Ok(known.swap_remove(index).1),
-                None => fetch_unforged_state(source, at, copies).await,
-            };
-            match state {
-                Ok(state) => states.push((at, state)),
-                Err(ClientError::Refused(it)) if it.status == 404 => avoided.push(at),
-                Err(error) => return Err(error),
-            }
-        }
-        if states.len() == cut.len() {
-            return Ok(states);
-        }
-    }
-    Err(ClientError::BadResponse("it has no state at its own forward extremities".into()))
 }

@@ -4,6 +4,7 @@
 //! `docs/operators/assumed.md` has the whole picture.
 
 mod crossing;
+mod cuts;
 mod forgeries;
 mod own_events;
 
@@ -21,6 +22,7 @@ use roomstate_room::{Answer, Position};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::crossing::cross;
+use self::cuts::Cutter;
 pub use self::own_events::{has_undelivered_setting, stranded_beside};
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
@@ -37,6 +39,7 @@ struct Round<'a> {
     history: RemoteHistory<'a>,
     /// Joined users of ours, without which a Matrix server tells us nothing.
     users: &'a [String],
+    cutter: &'a mut Cutter,
     /// The time that went into assuming.
     took: &'a mut Duration,
 }
@@ -57,13 +60,17 @@ pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
         return;
     }
     let (mut backoff, mut summary) = (Backoff::new(&TIMERS.matrix.gap_rounds), room.watch());
+    let mut cutter = Cutter::default();
     loop {
         let (waiting, mut took) = (room.summary().waiting, Duration::ZERO);
         let (sources, users) = sources_to_ask(&matrix, &room).await.unwrap_or_default();
         let mut clear_until = now().time;
         for holder in &sources {
             let history = RemoteHistory { matrix: &matrix, room: &room, holder };
-            match (Round { history, users: &users, took: &mut took }).run().await {
+            match (Round { history, users: &users, cutter: &mut cutter, took: &mut took })
+                .run()
+                .await
+            {
                 Ok(()) => {
                     clear_until = now().time;
                     break;
@@ -145,7 +152,8 @@ impl Round<'_> {
             }
             grace = Duration::ZERO;
             self.pull(&self.progress(&tips).await?.0).await;
-            let outcome = cross(self.history, (&tips, are_all), (settled, unconfirmed)).await;
+            let outcome =
+                cross(self.history, self.cutter, (&tips, are_all), (settled, unconfirmed)).await;
             *self.took += now().since(asked_at);
             outcome?;
             break;

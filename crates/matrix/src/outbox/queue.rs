@@ -81,14 +81,19 @@ pub(super) fn work_for(
 ) -> Result<Work, JobError> {
     with_lists(room, |lists, room| {
         lists.of(name).note_sent(&news.sent);
-        lists.note_checked(room, name, &news.findings)?;
+        lists.note_checked(room, name, &mut follower, &news.findings)?;
         if let Some(Hold::Gap(tips)) = lists.of(name).hold()
             && tips.iter().all(|id| room.has_state(id))
         {
             lists.of(name).note_hold(None);
         }
         let (mut to_send, mut withheld) = (Vec::new(), Vec::new());
-        let wanted = lists.of(name).wanted();
+        if lists.of(name).has_room_for_shelved() {
+            let wanted = lists.of(name).wanted();
+            lists.read_shelf(room, name, &mut follower, wanted)?;
+        }
+        let takes_shelved = follower.shelf.is_some() && lists.of(name).has_room_for_shelved();
+        let wanted = if takes_shelved { 0 } else { lists.of(name).wanted() };
         let is_at_end = lists.read_log(room, name, &mut follower, wanted)?;
         let is_allowed = room.present().check_acl(name).is_ok();
         for id in lists.of(name).due(now().time) {
@@ -100,7 +105,7 @@ pub(super) fn work_for(
         // A merge or a new assumption may give the follower its right to read them back.
         let tried = Vec::from_iter(withheld.iter().map(|it| (it.0, Mention::Unnamed)));
         lists.of(name).note_sent(&tried);
-        lists.note_checked(room, name, &withheld)?;
+        lists.note_checked(room, name, &mut follower, &withheld)?;
         let (owed, context) = (lists.of(name), room.context.clone());
         if !withheld.is_empty() {
             owed.note_hold(None);
@@ -115,8 +120,8 @@ pub(super) fn work_for(
             hold: owed.hold().cloned(),
             dropped: owed.first_dropped().filter(|_| withheld.is_empty()),
             repeat_at: owed.next_repeat(),
-            may_read_on: !is_at_end && owed.wanted() > 0 || !withheld.is_empty(),
-            is_done: is_at_end && owed.open().len() == 0,
+            may_read_on: (takes_shelved || !is_at_end) && owed.wanted() > 0 || !withheld.is_empty(),
+            is_done: is_at_end && follower.shelf.is_none() && owed.open().len() == 0,
             share: follower.share,
         })
     })
@@ -251,7 +256,8 @@ pub(super) fn on_their_way(
 ) -> Result<Vec<EventId>, JobError> {
     let Some(follower) = roster(room)?.followers.get(name).copied() else { return Ok(Vec::new()) };
     let mut ids = with_lists(room, |lists, _| Ok(Vec::from_iter(lists.of(name).undropped())))?;
-    ids.extend(unread(room, name, follower)?.into_iter().map(|it| room.id_at(it)));
+    let unread = unread(room, name, Follower { shelf: None, ..follower })?;
+    ids.extend(unread.into_iter().map(|it| room.id_at(it)));
     Ok(ids)
 }
 
@@ -317,6 +323,9 @@ pub fn prepare_for_withdrawal(room: &mut LiveRoom) -> Result<(), JobError> {
     with_lists(room, |lists, room| {
         let mut oldest_unread = room.end();
         for (name, mut follower) in followers.clone() {
+            while shelved(room, follower).next_back() >= Some(first) {
+                lists.read_shelf(room, &name, &mut follower, usize::MAX)?;
+            }
             if follower.is_rewound || first_unread(room, follower) > first {
                 while !lists.read_log(room, &name, &mut follower, usize::MAX)? {}
                 let after = room.id_at(first.back(1));
@@ -392,6 +401,7 @@ impl Lists {
         &mut self,
         room: &mut LiveRoom,
         name: &ServerName,
+        follower: &mut Follower,
         findings: &[(EventId, Finding)],
     ) -> Result<(), JobError> {
         if findings.is_empty() {
@@ -401,6 +411,16 @@ impl Lists {
         for change in self.of(name).note_checked(findings, is_own, now().time) {
             match change {
                 Change::Removed(id) => room.log_mut().delete(OWED_EVENTS, &key_of(name, id))?,
+                Change::Shelved(id) => {
+                    let mut shelf = shelved(room, *follower);
+                    let mut ends = [room.position(&id), shelf.next(), shelf.next_back()];
+                    ends.sort_unstable();
+                    let first = ends.into_iter().flatten().next();
+                    follower.shelf =
+                        first.zip(ends[2]).map(|it| [it.0, it.1].map(|it| room.id_at(it)));
+                    store_follower(room, name, *follower)?;
+                    room.log_mut().delete(OWED_EVENTS, &key_of(name, id))?;
+                }
                 Change::GivenUp(id) => {
                     tracing::warn!(
                         room = room.room_id().as_str(),
@@ -429,15 +449,9 @@ impl Lists {
         }
         let mut added = 0;
         for position in start.until(room.end()).take(MAX_SCANNED) {
-            let id = room.id_at(position);
-            follower.after = id;
-            if is_to_be_sent(room, name, *follower, position)?
-                && let key = key_of(name, id)
-                && room.log_mut().get(OWED_EVENTS, &key)?.is_none()
-            {
-                self.store(room, &key, false)?;
-                self.of(name).add(id, false);
-                added += 1;
+            follower.after = room.id_at(position);
+            if is_to_be_sent(room, name, *follower, position)? {
+                added += usize::from(self.add(room, name, position)?);
             }
             if added == wanted {
                 break;
@@ -450,6 +464,44 @@ impl Lists {
         }
         Ok(first_unread(room, *follower) == room.end())
     }
+
+    /// Puts so many events at most from a follower's shelf back onto its list.
+    fn read_shelf(
+        &mut self,
+        room: &mut LiveRoom,
+        name: &ServerName,
+        follower: &mut Follower,
+        mut wanted: usize,
+    ) -> Result<(), JobError> {
+        let Some([_, last]) = follower.shelf.filter(|_| wanted > 0) else { return Ok(()) };
+        let mut shelf = shelved(room, *follower);
+        for position in shelf.by_ref().take(MAX_SCANNED) {
+            if may_be_shelved(room, name, *follower, position)? {
+                wanted -= usize::from(self.add(room, name, position)?);
+            }
+            if wanted == 0 {
+                break;
+            }
+        }
+        follower.shelf = shelf.next().map(|it| [room.id_at(it), last]);
+        store_follower(room, name, *follower)
+    }
+
+    /// Puts an event onto a follower's list, unless it is there.
+    fn add(
+        &mut self,
+        room: &mut LiveRoom,
+        name: &ServerName,
+        position: Position,
+    ) -> Result<bool, JobError> {
+        let id = room.id_at(position);
+        let is_new = room.log_mut().get(OWED_EVENTS, &key_of(name, id))?.is_none();
+        if is_new {
+            self.store(room, &key_of(name, id), false)?;
+            self.of(name).add(id, false);
+        }
+        Ok(is_new)
+    }
 }
 
 fn key_of(name: &ServerName, id: EventId) -> Vec<u8> {
@@ -459,6 +511,27 @@ fn key_of(name: &ServerName, id: EventId) -> Vec<u8> {
 /// Only damage takes the event at a follower's place. It then gets the newest events again.
 fn first_unread(room: &LiveRoom, follower: Follower) -> Position {
     room.position(&follower.after).map_or(room.end().back(MAX_SCANNED), |at| at + 1)
+}
+
+/// The positions of a follower's shelf. If damage has taken one of its ends, it reaches to that end of the log.
+fn shelved(
+    room: &LiveRoom,
+    follower: Follower,
+) -> impl DoubleEndedIterator<Item = Position> + use<> {
+    let [first, last] = follower.shelf.map_or([None; 2], |it| it.map(|id| room.position(&id)));
+    let start = if follower.shelf.is_some() { Position::FIRST } else { room.end() };
+    first.unwrap_or(start).until(last.map_or(room.end(), |it| it + 1))
+}
+
+/// Whether an event within a follower's shelf may be owed. Some that have arrived are sent again.
+fn may_be_shelved(
+    room: &mut LiveRoom,
+    name: &ServerName,
+    follower: Follower,
+    position: Position,
+) -> Result<bool, JobError> {
+    let follower = Follower { is_rewound: false, ..follower };
+    Ok(!is_own(room, position) && is_to_be_sent(room, name, follower, position)?)
 }
 
 /// Whether it is up to us to send this event to a follower that may read it.
@@ -501,13 +574,16 @@ fn is_to_be_sent(
         && room.present().may_read(name, &id)?)
 }
 
-/// All such events.
+/// All such events, and those on its shelf.
 fn unread(
     room: &mut LiveRoom,
     name: &ServerName,
     follower: Follower,
 ) -> Result<Vec<Position>, JobError> {
     let mut positions = Vec::new();
+    for position in shelved(room, follower) {
+        positions.extend(may_be_shelved(room, name, follower, position)?.then_some(position));
+    }
     for position in first_unread(room, follower).until(room.end()) {
         positions.extend(is_to_be_sent(room, name, follower, position)?.then_some(position));
     }

@@ -11,6 +11,9 @@ use crate::{Backoff, Time, Timers};
 const MAX_UNDER_WAY: usize = 50;
 /// While so many are owed, no more are taken from the log.
 const MAX_OWED: usize = 4096;
+/// During a hold, other servers' events keep no more places than these. Any member can make a gap, and the
+/// events behind it must not keep later ones off the list.
+const MAX_HELD: usize = MAX_OWED / 2;
 /// Synapse never stores some events, such as spam. So many answered transactions take about two hours.
 const MAX_SENDINGS: u32 = 36;
 /// An event that is only known to be held may be an outlier, and Synapse makes those around each hole.
@@ -63,6 +66,8 @@ enum Phase {
 pub enum Change {
     /// The event is no longer sent, but still counted.
     GivenUp(EventId),
+    /// It is still owed, but off the list until that [has room](Owed::has_room_for_shelved).
+    Shelved(EventId),
     /// It is off the list.
     Removed(EventId),
 }
@@ -86,6 +91,11 @@ impl Owed {
     pub fn wanted(&self) -> usize {
         let due = self.entries.iter().filter(|it| it.phase == Phase::Due).count();
         MAX_UNDER_WAY.saturating_sub(due).min(MAX_OWED.saturating_sub(self.entries.len()))
+    }
+
+    /// Whether events that were [shelved](Change::Shelved) may be taken from the log again.
+    pub fn has_room_for_shelved(&self) -> bool {
+        self.entries.len() + MAX_UNDER_WAY <= MAX_HELD
     }
 
     /// Those that are still being tried.
@@ -176,12 +186,13 @@ impl Owed {
             let is_doubted = has_hole || self.is_beside_hole || finding == Finding::Tied;
             let may_be_outlier = (follows_hole || followed_hole) && sendings < MAX_SENDINGS
                 || is_doubted && sendings < SENDINGS_BESIDE_A_HOLE;
-            // Any member can make a gap, so other servers' events must never fill the list for good.
-            let may_wait = || self.entries.len() <= MAX_OWED / 2 || is_own(id);
             if finding == Finding::InTimeline || finding != Finding::Lacking && !may_be_outlier {
                 self.entries.remove(index);
                 changes.push(Change::Removed(id));
-            } else if sendings >= MAX_SENDINGS && (self.hold.is_none() || !may_wait()) {
+            } else if self.hold.is_some() && index >= MAX_HELD && !is_own(id) {
+                self.entries.remove(index);
+                changes.push(Change::Shelved(id));
+            } else if sendings >= MAX_SENDINGS && self.hold.is_none() {
                 self.entries.remove(index);
                 self.given_up.push_back(id);
                 changes.push(Change::GivenUp(id));
@@ -334,17 +345,28 @@ mod tests {
     }
 
     #[test]
-    fn other_servers_events_behind_a_gap_leave_room_for_ours() {
-        let mut owed = owing(1);
+    fn other_servers_events_behind_a_gap_leave_room_for_ours_and_stay_owed() {
+        let (mut owed, mut others) = (Owed::default(), Vec::new());
         for number in 1..MAX_OWED as u16 {
             let mut bytes = [1; 32];
             bytes[..2].copy_from_slice(&number.to_le_bytes());
-            owed.add(EventId::from_bytes(bytes), false);
+            others.push(EventId::from_bytes(bytes));
         }
+        others.iter().chain([&id(0)]).for_each(|it| owed.add(*it, false));
         owed.entries.iter_mut().for_each(|it| it.sendings = MAX_SENDINGS);
         owed.note_hold(Some(Hold::Gap(vec![id(99)])));
-        repeat(&mut owed, Time::ZERO, 1, Finding::Lacking);
-        assert_eq!((owed.open().next(), owed.wanted()), (Some(id(0)), MAX_UNDER_WAY));
+        let mut changes = Vec::new();
+        while !send(&mut owed, Time::ZERO, Mention::Named).is_empty() {
+            changes.extend(check(&mut owed, Time::ZERO, |_| true));
+        }
+        let (kept, shelved) = others.split_at(MAX_HELD);
+        assert_eq!(changes, Vec::from_iter(shelved.iter().copied().map(Change::Shelved)));
+        assert_eq!(Vec::from_iter(owed.open()), [kept, &[id(0)]].concat());
+        assert_eq!((owed.wanted(), owed.has_room_for_shelved()), (MAX_UNDER_WAY, false));
+
+        owed.note_hold(None);
+        repeat(&mut owed, Time::ZERO, 1, Finding::InTimeline);
+        assert_eq!((owed.has_room_for_shelved(), owed.given_up().len()), (true, 0));
     }
 
     #[test]

@@ -46,6 +46,9 @@ timers! {
     /// A room looks for a gap to cross after these pauses. The first is also how long it waits for a
     /// missing ancestor, once it has an assumption.
     gap_rounds: RangeInclusive<Duration> = secs(2)..=secs(30),
+    /// The states at all ends of a gap are fetched for this long at most: briefly for a join, and longer in a room
+    /// whose users would miss the events that are skipped otherwise.
+    full_cut: RangeInclusive<Duration> = secs(10)..=secs(60),
     /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.
     matrix_state: Duration = secs(300),
     /// A stranger's join counts as rejected if resolving its ancestors takes longer than this. The

@@ -1,5 +1,6 @@
 //! What is taken on trust where a room's history has a gap, and the answers that rest on it.
 
+pub(crate) mod ascent;
 pub(crate) mod hashing;
 pub(crate) mod on_trust;
 
@@ -9,6 +10,8 @@ use std::fmt;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_resolve::Verdict;
 use roomstate_trie::Hash;
+
+pub use self::ascent::{Ascent, GapEnd};
 
 /// Somebody's word on the state before an event whose ancestors are not all here.
 #[derive(Clone, Debug)]

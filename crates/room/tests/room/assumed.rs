@@ -211,7 +211,7 @@ fn a_checked_copy_lends_its_own_signatures_to_an_unchecked_one() {
 }
 
 #[test]
-fn a_cut_skips_no_siblings_after_a_gap_unless_they_are_many() {
+fn a_narrow_cut_skips_no_siblings_after_a_gap_unless_they_are_many() {
     for (count, is_cut_at_siblings) in [(1, true), (2, true), (8, true), (9, false)] {
         let events = hostile::room_of(1).pdus;
         let mut room = room_of(&events[..2]);
@@ -228,6 +228,48 @@ fn a_cut_skips_no_siblings_after_a_gap_unless_they_are_many() {
         let expected = if is_cut_at_siblings { &siblings[..] } else { &merge };
         let cut = HashSet::<_>::from_iter(room.narrowest_cut(&merge, &[]).unwrap());
         assert_eq!(cut, HashSet::from_iter(expected.iter().map(Pdu::id)), "{count} siblings");
+    }
+}
+
+#[test]
+fn an_ascent_gives_a_state_to_all_that_leads_to_the_tips() {
+    for seed in 0..200 {
+        let (rng, events) = (&mut ChaCha8Rng::seed_from_u64(seed), hostile::room_of(1).pdus);
+        let (mut room, mut line) = (room_of(&events[..2]), vec![events[1].id()]);
+        let (mut held, mut refused) = (Vec::new(), HashSet::new());
+        for number in 0..40 {
+            let mut parents = line[line.len().saturating_sub(6)..].to_vec();
+            parents.shuffle(rng);
+            parents.truncate(rng.random_range(1..=3));
+            let content = format!(r#"{{"body":"{number}"}}"#);
+            let event = on_top_of_all(&room, &events, parents, "m.room.message", &content);
+            line.push(event.id());
+            if number > 0 && rng.random_ratio(5, 6) || number == 39 {
+                refused.extend((number < 39 && rng.random_ratio(1, 8)).then(|| event.id()));
+                room.insert(&event).unwrap();
+                held.push(event);
+            }
+        }
+        let tips = Vec::from_iter(held.pop().filter(|it| !room.has_state(&it.id())));
+        let mut expected = Vec::from_iter(tips.iter().map(Pdu::id));
+        expected.extend(room.waiting_ancestors(&expected.clone()).unwrap());
+
+        let mut ascent = room.ascent(&tips).unwrap();
+        while let Some(end) = ascent.next() {
+            assert!(end.parents.iter().any(|id| !room.has_state(id)), "seed {seed}: needless");
+            if refused.contains(&end.id) {
+                ascent.note_refused(&end);
+                continue;
+            }
+            let state = vec![events[0].id(), events[1].id()];
+            let assumption = by_source(end.id, state, Vec::from_iter(ascent.dead_ends()));
+            let standing = room.assume_state(&assumption, &Unchecked::new()).unwrap();
+            assert_eq!(standing, Standing::InForce, "seed {seed}");
+        }
+        for id in expected {
+            assert!(room.has_state(&id) || refused.contains(&id), "seed {seed}: skipped");
+            assert!(!room.heads().contains(&id) || id == tips[0].id(), "seed {seed}: left over");
+        }
     }
 }
 

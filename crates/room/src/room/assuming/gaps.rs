@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use roomstate_event::{EventId, Pdu};
 
+use crate::assumed::Ascent;
+use crate::assumed::ascent::Step;
 use crate::{Log, Room, RoomError};
 
 /// A cut has at most this many events, unless the room has more forward extremities.
@@ -25,6 +27,35 @@ impl<L: Log> Room<L> {
         }
         found.sort_unstable();
         Ok(found)
+    }
+
+    /// The walk up to `tips` from the oldest of the waiting events that lead to them by `prev_events`.
+    pub fn ascent(&mut self, tips: &[Pdu]) -> Result<Ascent, RoomError> {
+        // Depths order the branches. They can lie, so each is raised above those of the parents.
+        let (mut depths, mut steps) = (HashMap::<EventId, u64>::new(), Vec::new());
+        let mut pending = Vec::from_iter(tips.iter().map(|it| (it.id(), None::<(u64, Step)>)));
+        while let Some((id, entered)) = pending.pop() {
+            if let Some((depth, step)) = entered {
+                let above = step.stateless.iter().filter_map(|it| depths.get(it));
+                let depth = above.map(|it| it.saturating_add(1)).fold(depth, u64::max);
+                depths.insert(id, depth);
+                steps.push((depth, step));
+            } else if !depths.contains_key(&id) {
+                let (held, tip) = (self.event(&id)?, tips.iter().find(|it| it.id() == id));
+                let event = held.as_ref().or(tip).ok_or(RoomError::Unresolved(id))?;
+                let mut stateless = event.prev_events().to_vec();
+                stateless.retain(|it| !self.has_state(it));
+                let waiting = stateless.iter().filter(|it| self.is_waiting(it));
+                let waiting = Vec::from_iter(waiting.map(|it| (*it, None)));
+                // A tip that the room would not take gets no state from its parents.
+                stateless.extend(held.is_none().then_some(id));
+                let step = Step { end: event.into(), stateless, is_held_up: self.is_held_up(&id) };
+                pending.push((id, Some((event.depth(), step))));
+                pending.extend(waiting);
+            }
+        }
+        steps.sort_by_key(|it| it.0);
+        Ok(Ascent::new(steps.into_iter().map(|it| it.1).collect()))
     }
 
     /// Few events that lie between `tips` and all gaps, oldest first. The walk goes down by depth, and
