@@ -102,15 +102,67 @@ def require_closed_under_a_slow_clock(has_joined):
     require(b"secret" not in patiently(20, lambda: stranger.ask_in(room, "GET", "messages", dir="b")).body, "the stranger reads the closed room")
 
 
+@must_hold
 def slow_clock_gives_no_stranger_the_room_of_a_lost_name():
     """Ada joins Bob's closed room. Her server loses its disk, and comes back with a clock that is five minutes behind. A stranger
     registers her name, and must not read that room. In the control the clock is right."""
     require_closed_under_a_slow_clock(has_joined=True)
 
 
+@must_hold
 def slow_clock_gives_no_stranger_the_invite_of_a_lost_name():
     """The same where Ada has only been invited."""
     require_closed_under_a_slow_clock(has_joined=False)
+
+
+@must_hold
+def slow_clock_gives_no_stranger_the_power_of_a_lost_name():
+    """The same where Ada has been made a moderator of a public room that she has yet to join."""
+    with set_up():
+        start_all([a := homeserver("A"), b := homeserver("B")])
+        ada, bob = Person(a, "ada"), Person(b, "bob")
+        bob.set_level(room := bob.create(), ada, 50)
+        a.launch = lambda: launch_with_clock(a, "+0" if CONTROL else "-5m")
+        (stranger := register_after_a_loss(a, is_given_back=False)).join(room, b)
+    reply = patiently(20, lambda: stranger.ask_in(room, "POST", "ban", {"user_id": "@cy:other.invalid"}))
+    require(reply.status == 403, f"a ban with the older power gets {reply}")
+
+
+@must_hold
+def new_account_uses_what_it_is_given_after_a_loss():
+    """An account that is made after a loss is invited to chats with their maker's power, on its own server and on another, and makes a
+    room. It must be able to use each, under its display name. In the control the operator gives that name back."""
+    with set_up():
+        start_all([a := homeserver("A"), b := homeserver("B")])
+        Person(a, "ada")
+        bob, ada = Person(b, "bob"), register_after_a_loss(a, CONTROL)
+        clients.TOKEN = "a-new-token"
+        cy = Person(a, "cy")
+    rooms = [ada.create()]
+    for maker in bob, cy:
+        for version in "11", "12":
+            rooms.append(room := maker.create(preset="trusted_private_chat", invite=[ada.id], room_version=version))
+            require(within(20, lambda room=room: room in ada.sync()["invite"]), "the invite does not arrive")
+            ada.join(room, maker.server)
+    for room in rooms:
+        reply = patiently(20, lambda room=room: ada.ask_in(room, "PUT", "state/m.room.topic/", {"topic": "mine"}))
+        require(reply.status == 200, f"setting the topic gets {reply}")
+        require(ada.ok_in(room, "GET", f"state/m.room.member/{escape(ada.id)}").get("displayname") == "ada", "her join lacks her name")
+
+
+@must_hold
+def new_account_joins_a_public_room_with_one_event():
+    """An account that is made after a loss joins another server's public room. Its display name must be in that join, since a second
+    event would undo a kick that crosses it. In the control the operator gives that name back."""
+    with set_up():
+        start_all([a := homeserver("A"), b := homeserver("B")])
+        Person(a, "ada")
+        bob, ada = Person(b, "bob"), register_after_a_loss(a, CONTROL)
+    for version in "11", "12":
+        ada.join(room := bob.create(room_version=version), b)
+        bob.await_event(room, ada.say(room, "hello"))
+        names = [it["content"].get("displayname") for it in bob.scroll(room) if it.get("state_key") == ada.id]
+        require(names == ["ada"], f"her memberships have the names {names}")
 
 
 run([
@@ -120,4 +172,7 @@ run([
     member_gives_no_stranger_the_power_of_a_lost_name,
     slow_clock_gives_no_stranger_the_room_of_a_lost_name,
     slow_clock_gives_no_stranger_the_invite_of_a_lost_name,
+    slow_clock_gives_no_stranger_the_power_of_a_lost_name,
+    new_account_uses_what_it_is_given_after_a_loss,
+    new_account_joins_a_public_room_with_one_event,
 ], seconds=200)

@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
-use roomstate_event::RoomId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, now};
 use roomstate_node::{JobError, errors};
 use roomstate_protocol::Time;
@@ -48,6 +48,12 @@ pub(crate) struct Account {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Probation {
     pub registered_ts: i64,
+    /// The random text that its memberships carry. An earlier version made none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tag: Option<String>,
+    /// The invites of its name that were open when it was made.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub older_invites: BTreeSet<EventId>,
     /// The rooms that did not know the name before.
     pub cleared: BTreeSet<RoomId>,
     /// Whether one did. That room may not be able to show it again.

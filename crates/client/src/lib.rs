@@ -30,11 +30,12 @@ use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::JobError;
 use roomstate_node::copied::Row;
+use roomstate_protocol::lost_names::{Tag, name_may_follow};
 use ruma::api::auth_scheme::extract_bearer_or_query_token;
 
 use self::api::Api;
 pub use self::api::Parts;
-pub use self::host::{Admission, Host, NamesPast};
+pub use self::host::Host;
 pub use self::routes::QUERY_PATHS;
 pub use self::wire::allow_browsers;
 
@@ -65,10 +66,29 @@ impl ClientApi {
     pub async fn correct_name_in(&self, join: &Pdu) -> Result<(), MatrixError> {
         let room_id = join.room_id().into();
         // A moderator may have redacted that name.
-        if join.is_whole() {
+        if join.is_whole() && name_may_follow(join) {
             names::owe_if_changed(&self.0, &room_id, join.sender(), join.content()).await?;
         }
         Ok(())
+    }
+
+    /// What a user's memberships carry, if its name may have been a lost account's. It names invites to a room.
+    pub fn tag_of(&self, user: &str, room_id: Option<&RoomId>) -> Option<Tag> {
+        lost_names::tag_of(&self.0, user, room_id)
+    }
+
+    /// Whether a room has yet to show that such a name is its account's own.
+    pub fn is_uncleared_in(&self, user: &str, room_id: &RoomId) -> bool {
+        lost_names::is_uncleared_in(&self.0, user, room_id)
+    }
+
+    /// Refuses a join of a held room that would take up what a lost account of that name had there.
+    pub async fn require_own_way_in(
+        &self,
+        user: &str,
+        room_id: &RoomId,
+    ) -> Result<(), MatrixError> {
+        lost_names::require_own_way_in(&self.0, user, room_id).await
     }
 
     /// Whether a user has registered through this API.

@@ -3,6 +3,8 @@
 //! After an accepted loss, nothing here says which names were taken. Rooms do. So such an account is
 //! locked once one of its rooms shows that the name is older than it. The operator can give the name back to its owner.
 //!
+//! Which events count as older is decided by [`roomstate_protocol::lost_names`].
+//!
 //! An older invite locks nothing, since anybody can invite any name, under any date. It only opens no room.
 //! Nor does the membership of a space, unless that space has shown the name to be the account's own.
 //! An older power locks nothing either, since any room can give one to any name. It keeps the user from writing there.
@@ -15,13 +17,15 @@ use roomstate_event::RoomId;
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_node::errors;
 use roomstate_protocol::Timers;
+use roomstate_protocol::lost_names::{Account, Admission, Power, Tag};
 use roomstate_users::Reader;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::accounts::{Probation, hash};
+use crate::accounts::{Probation, hash, random_text};
 use crate::api::Api;
-use crate::host::Admission;
+
+const TAG_LENGTH: usize = 16;
 
 /// Why a room has not shown that a name is its account's own.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,15 +35,33 @@ enum Doubt {
     OlderInvite,
     /// The user's latest stay may rest on what a lost account was given.
     Stay,
+    /// The name's first join there lacks the account's tag.
+    OlderJoin,
     /// The user has a power there that is older than the account.
     OlderPower,
 }
 
 /// That of an account which is made now with the common token, if any loss has ever been accepted.
-pub(crate) fn probation_of_new_account(api: &Api) -> Option<Probation> {
-    let (cleared, withheld) = Default::default();
-    let probation = Probation { registered_ts: now_ms(), cleared, is_locked: false, withheld };
-    crate::registration_tokens::are_any_retired(&api.retired_tokens).then_some(probation)
+pub(crate) fn probation_of_new_account(api: &Api, user: &str) -> Option<Probation> {
+    crate::registration_tokens::are_any_retired(&api.retired_tokens).then(|| Probation {
+        registered_ts: now_ms(),
+        tag: Some(random_text(TAG_LENGTH)),
+        older_invites: api.host.open_invites(user, None).into_iter().collect(),
+        cleared: BTreeSet::new(),
+        is_locked: false,
+        withheld: BTreeSet::new(),
+    })
+}
+
+/// The tag of an account on probation, with its own open invites to a room.
+pub(crate) fn tag_of(api: &Api, user: &str, room_id: Option<&RoomId>) -> Option<Tag> {
+    let id = api.accounts.table.read(|it| it.get(user)?.probation.as_ref()?.tag.clone())?;
+    let mut invites = room_id.map_or(Vec::new(), |it| api.host.open_invites(user, Some(it)));
+    api.accounts.table.read(|accounts| {
+        let probation = accounts.get(user).and_then(|it| it.probation.as_ref());
+        invites.retain(|id| probation.is_some_and(|it| !it.older_invites.contains(id)));
+    });
+    Some(Tag { id, invites })
 }
 
 /// The name that the operator gives back to whoever has this token.
@@ -69,7 +91,8 @@ pub(crate) async fn undecided_among(
     let withheld = withheld_from(api, user);
     let doubts =
         doubts_unless_silent(api, user, rooms, |it| withheld.contains(it)).await?.into_iter();
-    let doubts = doubts.filter(|it| matches!(it.1, Doubt::Unanswered | Doubt::Stay));
+    let doubts =
+        doubts.filter(|it| matches!(it.1, Doubt::Unanswered | Doubt::Stay | Doubt::OlderJoin));
     let rooms = Vec::from_iter(doubts.map(|it| it.0));
     let new = rooms.clone();
     if rooms.iter().any(|it| !withheld.contains(it)) {
@@ -129,14 +152,14 @@ pub(crate) fn is_uncleared_in(api: &Api, user: &str, room_id: &RoomId) -> bool {
         .read(|it| it.get(user).and_then(|it| it.probation.as_ref()).is_some_and(is_uncleared))
 }
 
-/// Refuses a join that would take up an invite or a power from before its account.
-pub(crate) async fn require_no_older_invite(
+/// Refuses a join that would take up an invite or a stay from before its account.
+pub(crate) async fn require_own_way_in(
     api: &Api,
     user: &str,
     room_id: &RoomId,
 ) -> Result<(), MatrixError> {
     let doubts = doubts_about(api, user, || vec![room_id.clone()]).await?;
-    refuse_for(&doubts, &[Doubt::OlderInvite, Doubt::OlderPower])
+    refuse_for(&doubts, &[Doubt::OlderJoin, Doubt::OlderInvite])
 }
 
 /// Refuses to write into a room in which the user's stay is in doubt. Of another server's room, this one learns that only by the join.
@@ -156,7 +179,8 @@ pub(crate) async fn require_own_stay_in(
     user: &str,
     rooms: impl FnOnce() -> Vec<RoomId>,
 ) -> Result<(), MatrixError> {
-    refuse_for(&doubts_about(api, user, rooms).await?, &[Doubt::Stay, Doubt::OlderPower])
+    let doubts = doubts_about(api, user, rooms).await?;
+    refuse_for(&doubts, &[Doubt::OlderJoin, Doubt::Stay, Doubt::OlderPower])
 }
 
 /// Asks some rooms, unless they have cleared the account. A room does so once, and only after a join.
@@ -183,23 +207,32 @@ async fn doubts_unless_silent(
     };
     refuse_if(is_locked)?;
     for room_id in rooms().into_iter().filter(|it| !cleared.contains(it)) {
-        let past = api.host.past_of(room_id.clone(), user.into(), registered_ts).await;
+        let tag = tag_of(api, user, Some(&room_id));
+        let past = api
+            .host
+            .past_of(room_id.clone(), Account { user: user.into(), registered_ts, tag })
+            .await;
         let Some(past) = past.or_else(|it| may_be_silent(&room_id).then_some(None).ok_or(it))?
         else {
             doubts.push((room_id, Doubt::Unanswered));
             continue;
         };
-        let is_in_doubt = match &past.admission {
-            Some(Admission::OlderInvite) => true,
-            Some(Admission::Restricted(spaces)) => !spaces.iter().any(|it| cleared.contains(it)),
-            Some(Admission::Other) | None => false,
+        let of_stay = match &past.admission {
+            Some(Admission::OlderJoin) => Some(Doubt::OlderJoin),
+            Some(Admission::OlderInvite) => Some(Doubt::Stay),
+            Some(Admission::Restricted(spaces)) => {
+                (!spaces.iter().any(|it| cleared.contains(it))).then_some(Doubt::Stay)
+            }
+            Some(Admission::Other) | None => None,
         };
+        let of_power = match &past.power {
+            Some(Power::CopiedFrom(room_id)) if cleared.contains(room_id) => None,
+            power => power.as_ref().map(|_| Doubt::OlderPower),
+        };
+        let found = [of_power, past.is_invited.then_some(Doubt::OlderInvite), of_stay];
         let is_older = past.has_acted;
-        let is_open = is_in_doubt || past.is_invited || past.has_power || past.admission.is_none();
-        if !is_older && is_open {
-            doubts.extend(past.has_power.then(|| (room_id.clone(), Doubt::OlderPower)));
-            doubts.extend(past.is_invited.then(|| (room_id.clone(), Doubt::OlderInvite)));
-            doubts.extend(is_in_doubt.then_some((room_id, Doubt::Stay)));
+        if !is_older && (past.admission.is_none() || found.iter().any(Option::is_some)) {
+            doubts.extend(found.into_iter().flatten().map(|it| (room_id.clone(), it)));
             continue;
         }
         let note = move |it: &mut Probation| match is_older {
@@ -217,7 +250,7 @@ pub(crate) async fn reader(api: &Api, user: &str, room_id: &RoomId) -> Result<Re
     api.limits.reads.take(user, 1)?;
     let reader = api.users.reader(user, room_id).await?;
     let doubts = doubts_about(api, user, || vec![room_id.clone()]).await?;
-    refuse_for(&doubts, &[Doubt::Unanswered, Doubt::Stay]).map(|()| reader)
+    refuse_for(&doubts, &[Doubt::Unanswered, Doubt::OlderJoin, Doubt::Stay]).map(|()| reader)
 }
 
 fn refuse_for(doubts: &[(RoomId, Doubt)], kinds: &[Doubt]) -> Result<(), MatrixError> {
@@ -230,8 +263,12 @@ fn refuse_for(doubts: &[(RoomId, Doubt)], kinds: &[Doubt]) -> Result<(), MatrixE
             "the invite or the space that lets you into that room may be that of an account which the server \
              has lost. Leave the room, and ask for a new invite",
         )),
+        Some(Doubt::OlderJoin) => Err(MatrixError::forbidden(
+            "your name's first join of that room is not shown to be your account's, so it may be that of an \
+             account which the server has lost. Have the operator add your name to `client.returned_names`",
+        )),
         Some(Doubt::OlderPower) => Err(MatrixError::forbidden(
-            "your name had a power in that room before your account was made, so that may be an account's which \
+            "your name had a power in that room before your account joined it, so that may be an account's which \
              the server has lost. Have the room take that power away, or the operator add your name to \
              `client.returned_names`",
         )),

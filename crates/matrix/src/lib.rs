@@ -213,6 +213,19 @@ impl Matrix {
         self.invites.inviters(room_id, user)
     }
 
+    /// The IDs of a user's open invites, to one room or to all.
+    pub fn invite_ids(
+        &self,
+        user: &str,
+        room_id: Option<&RoomId>,
+    ) -> Vec<roomstate_event::EventId> {
+        let invites = match room_id {
+            Some(room_id) => self.invites.of(room_id, user),
+            None => self.invites.wanted(usize::MAX, |it| it.user_id == user),
+        };
+        invites.into_iter().map(|it| it.event_id).collect()
+    }
+
     /// Whether one of those may have yet to put its invite into the room, so that its refusal is not final.
     pub fn has_young_invite(&self, room_id: &RoomId, user: &str) -> bool {
         self.invites.of(room_id, user).iter().any(Invite::is_young)

@@ -19,6 +19,7 @@ pub mod hearing;
 pub mod history_streams;
 pub mod join;
 pub mod keys;
+pub mod lost_names;
 pub mod merges;
 pub mod parents;
 pub mod queue;

@@ -68,13 +68,10 @@ async fn join_through(
     via: Vec<ServerName>,
     reason: Option<String>,
 ) -> Answer {
-    let (is_held, mut draft) = (api.users.holds(&room_id), own_join(api, user, reason));
+    let (is_held, draft) = (api.users.holds(&room_id), own_join(api, user, reason));
     require_fits(&draft)?;
     if is_held {
-        lost_names::require_no_older_invite(api, user, &room_id).await?;
-    } else if lost_names::is_uncleared_in(api, user, &room_id) {
-        // Only the join lets us see whose name it is there, so that must say nothing. The display name follows.
-        draft.content = json!({"membership": "join"}).to_string();
+        lost_names::require_own_way_in(api, user, &room_id).await?;
     }
     api.limits.sends.take(user, if is_held { 1 } else { SENDS_FOR_A_REMOTE_JOIN })?;
     let place =

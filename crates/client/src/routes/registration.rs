@@ -110,7 +110,9 @@ async fn create(
         None => {
             let (user, probation) = match &registration.returned {
                 None => {
-                    (unused_user_id(api, &name).await?, lost_names::probation_of_new_account(api))
+                    let user = unused_user_id(api, &name).await?;
+                    let probation = lost_names::probation_of_new_account(api, &user);
+                    (user, probation)
                 }
                 Some(returned) if *returned == name => (user_id(api, &name)?, None),
                 Some(returned) => {

@@ -82,7 +82,7 @@ impl Invites {
     }
 
     /// The first so many that pass a test.
-    fn wanted(&self, count: usize, test: impl Fn(&Invite) -> bool) -> Vec<Invite> {
+    pub fn wanted(&self, count: usize, test: impl Fn(&Invite) -> bool) -> Vec<Invite> {
         self.0.lock().values().filter(|it| test(it)).take(count).cloned().collect()
     }
 

@@ -33,6 +33,29 @@ pub struct NewRoom {
     pub creation_content: BTreeMap<String, Raw>,
 }
 
+impl NewRoom {
+    /// The usual events after its create event.
+    pub fn first_drafts(&self) -> Vec<Draft> {
+        let Self { creator, version, join_rule, name, .. } = self;
+        let users = if version.privileged_creators() { json!({}) } else { json!({ creator: 100 }) };
+        let mut state = vec![
+            ("m.room.member", creator.as_str(), json!({"membership": "join"})),
+            ("m.room.power_levels", "", json!({"users": users})),
+            ("m.room.join_rules", "", json!({"join_rule": join_rule})),
+        ];
+        state.extend(name.iter().map(|name| ("m.room.name", "", json!({"name": name}))));
+        state.push(("m.room.history_visibility", "", json!({"history_visibility": "shared"})));
+        let draft = |(event_type, state_key, content): (&str, &str, Value)| Draft {
+            sender: creator.clone(),
+            event_type: event_type.into(),
+            state_key: Some(state_key.into()),
+            content: content.to_string(),
+            condition: crate::Condition::RulesAlone,
+        };
+        state.into_iter().map(draft).collect()
+    }
+}
+
 impl Author {
     /// Creates a room, and returns its first events' IDs once they are acknowledged, with the
     /// number of their copies.
@@ -43,7 +66,7 @@ impl Author {
         new: NewRoom,
         txn_id: Option<&str>,
     ) -> Result<(RoomHandle, Vec<EventId>, usize), AuthorError> {
-        self.create_room_from(first_drafts(&new), new, txn_id, None).await
+        self.create_room_from(new.first_drafts(), new, txn_id, None).await
     }
 
     /// Like [`create_room`](Self::create_room), with these events after the create event.
@@ -206,23 +229,4 @@ fn first_events(
         }
     }
     Ok(events)
-}
-
-fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> Vec<Draft> {
-    let users = if version.privileged_creators() { json!({}) } else { json!({ creator: 100 }) };
-    let mut state = vec![
-        ("m.room.member", creator.as_str(), json!({"membership": "join"})),
-        ("m.room.power_levels", "", json!({"users": users})),
-        ("m.room.join_rules", "", json!({"join_rule": join_rule})),
-    ];
-    state.extend(name.iter().map(|name| ("m.room.name", "", json!({"name": name}))));
-    state.push(("m.room.history_visibility", "", json!({"history_visibility": "shared"})));
-    let draft = |(event_type, state_key, content): (&str, &str, Value)| Draft {
-        sender: creator.clone(),
-        event_type: event_type.into(),
-        state_key: Some(state_key.into()),
-        content: content.to_string(),
-        condition: crate::Condition::RulesAlone,
-    };
-    state.into_iter().map(draft).collect()
 }

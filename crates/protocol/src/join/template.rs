@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Failure;
 use crate::keys::NotaryFamilies;
+use crate::lost_names::content_on_template;
 
 /// The field of a join's content that names who vouches for it in a restricted room.
 pub const AUTHORISER: &str = "join_authorised_via_users_server";
@@ -161,11 +162,14 @@ impl TemplateResponse {
             offered.content.join_authorised_via_users_server.filter(|_| may_have_authoriser);
         let is_proposers =
             |user: &str| user.len() <= MAX_USER_ID_BYTES && is_user_of(proposer, user);
+        // A join cites the power levels and the join rules, and the create event unless the room's ID stands for it.
+        let settings = if self.room_version.room_id_is_create_id() { 2 } else { 3 };
+        let content = content_on_template(content, &offered.auth_events, settings);
         let content = match named.as_ref().and_then(|user| json::string(user.get())) {
             Some(user) if is_proposers(&user) => {
-                json::with_member(content, AUTHORISER, &json::quoted(&user))
+                json::with_member(&content, AUTHORISER, &json::quoted(&user))
             }
-            _ => content.into(),
+            _ => content,
         };
         let event = Template {
             room_id: offered.room_id.to_string(),

@@ -64,7 +64,16 @@ pub(super) async fn join(
     Query(StreamQuery { stream }): Query<StreamQuery>,
     body: Body,
 ) -> Result<Response, MatrixError> {
-    let request: JoinRequest = json_body(body).await?;
+    let mut request: JoinRequest = json_body(body).await?;
+    request.content = request.user.as_deref().map(|user| {
+        super::account_tags::tagged(
+            &server,
+            Some(&room_id),
+            roomstate_matrix::Change::Join.draft(user),
+            None,
+        )
+        .content
+    });
     let until = request.until.unwrap_or(Stage::Verified);
     let old_join = server.joins.get(&room_id).ok().and_then(|it| Some(it.status()?.event_id));
     server.sync.share_posted(&room_id, &request.via);

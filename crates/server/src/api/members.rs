@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
+use super::account_tags::tagged;
 use super::rooms::{Sent, send_draft};
 use super::{Error, json_body};
 use crate::Server;
@@ -152,7 +153,7 @@ pub(super) async fn change_to(
         room_id,
         user_id,
         change,
-        &draft.content,
+        &tagged(server, Some(room_id), draft.clone(), None).content,
         None,
     )
     .await;

@@ -1,5 +1,6 @@
 //! The local API: plain HTTP, for the operator and for the programs that serve this server's users.
 
+mod account_tags;
 mod answer;
 mod assumed;
 mod backup;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::account_tags::tagged;
 use super::assumed::AssumedLabel;
 use super::partial::Partial;
 use super::{Error, json_body};
@@ -249,9 +250,11 @@ pub(super) async fn create(
     let version = room_version.unwrap_or(RoomVersion::V12);
     let join_rule = join_rule.unwrap_or_else(|| "public".into());
     let new = NewRoom { creator, version, join_rule, name, creation_content };
+    let drafts = new.first_drafts().into_iter().map(|it| tagged(&server, None, it, None)).collect();
     let author = server.author().clone();
     // A client that hangs up must not leave half a room.
-    let creating = async move { Ok(author.create_room(new, txn_id.as_deref()).await?) };
+    let creating =
+        async move { Ok(author.create_room_from(drafts, new, txn_id.as_deref(), None).await?) };
     let (room, events, copies) = roomstate_node::errors::detached(creating).await?;
     for warning in &warnings {
         tracing::warn!(room = room.room_id().as_str(), "{warning}");
@@ -333,6 +336,7 @@ pub(super) async fn send_event(
     if draft.event_type != MEMBER {
         return send_and_renew(server, room_id, draft, txn_id, renews_bans).await;
     }
+    let draft = tagged(server, Some(room_id), draft, txn_id);
     let (server, room_id, own_id) = (server.clone(), room_id.clone(), txn_id.map(String::from));
     let sending = async move {
         let txn_id = own_id.as_deref();

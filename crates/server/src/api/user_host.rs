@@ -5,21 +5,23 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use roomstate_certificate::At;
-use roomstate_client::NamesPast;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Invite, MEMBER};
 use roomstate_node::join::JoinStatus;
 use roomstate_node::member::Member;
 use roomstate_node::own_users;
+use roomstate_node::restricted::rooms_allowed_by;
 use roomstate_node::rooms::{membership_of, other_servers};
 use roomstate_node::{Draft, JobError, LiveRoom, NewRoom, Priority, RoomHandle, errors};
 use roomstate_protocol::Timers;
+use roomstate_protocol::lost_names::{Account, NamesPast};
 use roomstate_room::Position;
 use roomstate_users::{JoinBasis, Present, Status};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::account_tags::tagged;
 use super::client_joins::{basis_of, join, note_leave, takers_of_failed_join, until_in_force};
 use super::older_power::{self, POWER_LEVELS};
 use super::place::Place;
@@ -143,6 +145,7 @@ impl roomstate_client::Host for UserHost {
     ) -> Outcome<RoomId> {
         self.with_server(async move |server| {
             server.keys().name_notaries(&mut new.creation_content, None).await?;
+            let drafts = drafts.into_iter().map(|it| tagged(&server, None, it, None)).collect();
             let (room, ..) =
                 server.author().create_room_from(drafts, new, None, Some(&fingerprint)).await?;
             Ok(room.room_id().clone())
@@ -205,16 +208,16 @@ impl roomstate_client::Host for UserHost {
         })
     }
 
-    fn past_of(&self, room_id: RoomId, user: String, ts: i64) -> Outcome<Option<NamesPast>> {
+    fn past_of(&self, room_id: RoomId, account: Account) -> Outcome<Option<NamesPast>> {
         self.with_server(async move |server| {
             let Some(member) = server.members.in_charge(&room_id) else {
-                let search = move |room: &mut LiveRoom| past_on_resident(room, &user, ts);
+                let search = move |room: &mut LiveRoom| past_on_resident(room, &account);
                 let Some(room) = server.rooms.get(&room_id) else {
                     return Err(errors::unavailable("one of your rooms cannot be read"));
                 };
                 return Ok(Some(room.run(Priority::Live, search).await?));
             };
-            let search = past_on_member(&member, &user, ts);
+            let search = past_on_member(&member, &account);
             match member.ending() {
                 None => search.await,
                 // Residents may refuse a removed server for good, which must not lock an account.
@@ -224,6 +227,10 @@ impl roomstate_client::Host for UserHost {
                 }
             }
         })
+    }
+
+    fn open_invites(&self, user: &str, room_id: Option<&RoomId>) -> Vec<EventId> {
+        self.server().map(|it| it.matrix.invite_ids(user, room_id)).unwrap_or_default()
     }
 
     fn other_servers(&self, room_id: RoomId) -> Outcome<Vec<ServerName>> {
@@ -274,33 +281,31 @@ async fn present(server: &Server, room_id: &RoomId) -> Result<Present, MatrixErr
     Ok(Present { heads: place.at.events().into(), room: place.room, status })
 }
 
-fn past_on_resident(
-    room: &mut LiveRoom,
-    user: &str,
-    before_ts: i64,
-) -> Result<NamesPast, JobError> {
+fn past_on_resident(room: &mut LiveRoom, account: &Account) -> Result<NamesPast, JobError> {
     room.require_serving()?;
-    let mut all = room.positions_of(MEMBER, user, Position::FIRST..room.end()).into_iter();
-    let has_acted = all.any(|it| {
-        room.sender_at(it) == user
-            && room.verdict_at(it).is_ok()
-            && room.timestamp_at(it) < before_ts
-    });
+    let (user, mut has_acted) = (&*account.user, false);
+    for at in room.positions_of(MEMBER, user, Position::FIRST..room.end()) {
+        has_acted = has_acted
+            || room.timestamp_at(at) < account.registered_ts
+                && room.verdict_at(at).is_ok()
+                && account.is_preceded_by(&room.event_at(at)?);
+    }
     let state = room.present().state()?;
     let entry = room.get(state, MEMBER, user).and_then(|id| room.position(&id));
     let line = Vec::from_iter(std::iter::successors(entry, |&it| room.replaced_at(it)));
     let line = line.into_iter().map(|it| room.event_at(it)).collect::<Result<Vec<_>, _>>()?;
     let rules = room.get(state, JOIN_RULES, "").map(|id| room.held(&id)).transpose()?;
-    let has_power = older_power::on_resident(room, user, before_ts)?;
-    Ok(NamesPast { has_acted, has_power, ..NamesPast::of(user, &line, rules.as_ref(), before_ts) })
+    let spaces = rules.as_ref().and_then(rooms_allowed_by).unwrap_or_default();
+    let (grant, create) = (older_power::on_resident(room, account)?, room.held(&room.create_id())?);
+    Ok(NamesPast { has_acted, ..account.past_in(&create, &line, spaces, grant.as_ref()) })
 }
 
 /// Follows a user's memberships back from the newest state that a member may read, if there is one.
 async fn past_on_member(
     member: &Member,
-    user: &str,
-    before_ts: i64,
+    account: &Account,
 ) -> Result<Option<NamesPast>, MatrixError> {
+    let user = &*account.user;
     let keys = [(MEMBER, user), (JOIN_RULES, ""), (POWER_LEVELS, "")];
     let entries = match (member.ending(), member.snapshot()) {
         (None, _) => member.entries_with_own(&keys).await?,
@@ -316,15 +321,17 @@ async fn past_on_member(
     let mut line = Vec::new();
     while let Some(event) = entry {
         line.push(event.clone());
-        if event.sender() == user && event.origin_server_ts() < before_ts {
+        if account.is_preceded_by(&event) {
             break;
         }
         let cited = Vec::from_iter(event.auth_events().iter().map(|id| member.event(*id)));
         let mut cited = try_join_all(cited).await?.into_iter().map(|it| it.pdu);
         entry = cited.find(|it| it.event_type() == MEMBER && it.state_key() == Some(user));
     }
-    let past = NamesPast::of(user, &line, rules.as_ref(), before_ts);
-    let has_power =
-        !past.has_acted && older_power::on_member(member, levels, user, before_ts).await?;
-    Ok(Some(NamesPast { has_power, ..past }))
+    let spaces = rules.as_ref().and_then(rooms_allowed_by).unwrap_or_default();
+    let grant = match line.last().is_some_and(|it| account.is_preceded_by(it)) {
+        true => None,
+        false => older_power::on_member(member, levels, account).await?,
+    };
+    Ok(Some(account.past_in(member.create(), &line, spaces, grant.as_ref())))
 }

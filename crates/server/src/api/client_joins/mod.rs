@@ -20,6 +20,7 @@ use roomstate_users::JoinBasis;
 
 use self::interrupted::Attempt;
 pub(super) use self::interrupted::{end_attempts, has_ended_attempt};
+use super::account_tags::tagged;
 use super::members::{note_return, removers_of};
 use super::rooms::send_event;
 use crate::Server;
@@ -133,6 +134,7 @@ pub(super) async fn join(
     draft: Draft,
     mut via: Vec<ServerName>,
 ) -> Result<JoinBasis, MatrixError> {
+    let draft = tagged(&server, Some(&room_id), draft, None);
     let held = server
         .rooms
         .get(&room_id)
@@ -184,7 +186,7 @@ pub(super) async fn join(
     };
     let is_made = match is_in_room && !is_doubted {
         _ if !removers.is_empty() => false,
-        true => match send_event(&server, &room_id, draft.clone(), None, false).await {
+        true => match join_here(&server, &room_id, &draft).await {
             // Another server may be able to authorise a restricted join.
             Err(error) if error.errcode.starts_with("M_UNABLE_TO_") && !contacts.is_empty() => {
                 false
@@ -240,10 +242,25 @@ pub(super) async fn join(
             _ => error,
         })?;
         server.replicas().save_copies(&[joined.0.to_json().into()]).await?;
+        if let Some(clients) = server.client_api.get() {
+            clients.correct_name_in(&joined.0).await?;
+        }
     }
     note_return(&server, &room_id, &draft.sender).await?;
     server.joins.require_second_disk(&room_id, &draft.sender)?;
     Ok(basis_of(&server, &room_id))
+}
+
+/// Joins a room that this server is in. That may have come about only since the client has asked.
+async fn join_here(
+    server: &Arc<Server>,
+    room_id: &RoomId,
+    draft: &Draft,
+) -> Result<(), MatrixError> {
+    if let Some(clients) = server.client_api.get() {
+        clients.require_own_way_in(&draft.sender, room_id).await?;
+    }
+    send_event(server, room_id, draft.clone(), None, false).await.map(drop)
 }
 
 /// Returns false if the room is held without ever having been joined, so that its events need no verifying.
@@ -276,7 +293,7 @@ async fn join_as_newcomer(
         }
         Err(JoinError::OtherUser { .. }) => {
             is_new = false;
-            send_event(server, room_id, draft.clone(), None, false).await?;
+            join_here(server, room_id, draft).await?;
             server.joins.go_on(room_id, Stage::Verified).await?.boxed()
         }
         Err(error) => {
