@@ -15,3 +15,9 @@ and so did a large room, in which the index does not take its list of users for 
 Nor did one beside 200 messages, since the feed took it as a head at once.
 
 **Cost.** One more local read for each new state of a member.
+
+## Another server's invite or ban
+
+The same held for an invite or a ban of a user without an entry, if only the feed brought it: in three runs of three, that user's list never had the room.
+A mark now keeps the users whom the timeline has named and the state lacks, and each new state is asked about them. Beyond 64 such users, all members are searched, as after a hole in the timeline.
+The test is `member-lists-the-room-for-a-user-whose-invite-is-merged-late`.

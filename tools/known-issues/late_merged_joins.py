@@ -55,4 +55,39 @@ def member_lists_the_room_for_a_user_whose_join_is_merged_late():
     require(within(15, lambda: memberships(second) == ["join"]), f"the second user's rooms are {memberships(second)}")
 
 
-run([member_lists_the_room_for_a_user_whose_join_is_merged_late], seconds=300)
+@must_hold
+def member_lists_the_room_for_a_user_whose_invite_is_merged_late():
+    """The same where another server's user invites a user of the member who has no entry, and the member's state gets that only by the feed."""
+    room, talker, may_feed = Room(), Hostile(), threading.Event()
+    may_feed.set()
+
+    def memberships(user):
+        return [it["membership"] for it in member.call(f"{API}/users/{escape(user)}/rooms").json.get("rooms", [])]
+
+    with set_up():
+        talker.become_member(room.admin, room.id)
+        require_alike(room.residents, room.id, levels := room.set_levels(users_default=0))
+        member = room.newcomer()
+        second = f"@second:{member.name}"
+        for resident in room.residents:
+            Front(room.links, member, resident).meddle = lambda endpoint, *_: endpoint == "feed" and may_feed.wait(60) and None
+        room.let_in(member)
+        require(within(30, lambda: memberships(member.user) == ["join"]), "the first user has no room")
+        require_alike(room.residents, room.id, fork := room.admin.say(room.id))
+        entry_of = "entry?type={}&state_key={}&inline=false".format
+        rules, own = (room.admin.ok("an entry", in_room(room.id, entry_of(*it))).json["entry"] for it in [("m.room.join_rules", ""), ("m.room.member", escape(talker.user))])
+        users = [f"@u{number}:{talker.name}" for number in range(0 if CONTROL else 200)]
+        crowd = [talker.event(room.id, "m.room.member", {"membership": "join"}, [fork], [levels, rules], sender=it, state_key=it, depth=100) for it in users]
+        invite = talker.event(room.id, "m.room.member", {"membership": "invite"}, [fork], [levels, rules, own], state_key=second, depth=100)
+        may_feed.clear()
+        room.links.separate([member], room.others)
+        for resident in room.residents:
+            resident.ok("posted events", f"{API}/events", b"".join(canonical(it) + b"\n" for it in [invite, *crowd]), 60)
+        room.links.heal()
+        may_feed.set()
+        entry = in_room(room.id, entry_of("m.room.member", escape(second)))
+        require(within(120, lambda: member.call(entry).json.get("entry")), "the member's state never has the invite")
+    require(within(15, lambda: memberships(second) == ["invite"]), f"the second user's rooms are {memberships(second)}")
+
+
+run([member_lists_the_room_for_a_user_whose_join_is_merged_late, member_lists_the_room_for_a_user_whose_invite_is_merged_late], seconds=300)

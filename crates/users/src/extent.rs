@@ -60,6 +60,10 @@ pub(crate) struct FedState {
     /// Whether all members were searched for our users, and the timeline has missed no event since.
     #[serde(default)]
     pub has_all_users: bool,
+    /// Our users whom an event of the timeline has named before the state had them, the newest last. That event
+    /// may be merged later.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited: Vec<String>,
 }
 
 impl Extent {

@@ -29,6 +29,8 @@ use crate::token::Place;
 
 /// How many memberships of one user are followed back in search of a join.
 const MAX_MEMBERSHIPS: usize = 32;
+/// How many users are [awaited](FedState::awaited). Beyond that, all members are searched.
+const MAX_AWAITED: usize = 64;
 const KEYS_PER_SLICE: usize = 32;
 const STATES_ASKED_AT_ONCE: usize = 8;
 /// How many of the timeline's events are read at once.
@@ -276,14 +278,21 @@ impl View for MemberView<'_> {
         // No resident's word on what has changed may decide who reads on.
         let is_unchanged = before
             .is_some_and(|it| (&it.state_hash, it.pending_join) == (&state_hash, pending_join));
-        match before {
-            Some(_) if is_unchanged => users.clear(),
-            Some(_) => {}
-            None => drop(users.insert(self.own_event(self.member.join()).await?.sender().into())),
-        }
         let is_own = |key: &Key| key.0 == MEMBER && is_user_of(self.member.own_name(), &key.1);
         let (named, has_holes) = self.keys_at(earlier.map_or(0, |it| it.end)..end, is_own).await?;
-        users.extend(named.into_keys().map(|it| it.1));
+        let named = BTreeSet::from_iter(named.into_keys().map(|it| it.1));
+        let mut awaited = before.map_or(Vec::new(), |it| it.awaited.clone());
+        awaited.retain(|it| !named.contains(it));
+        awaited.extend(named.iter().cloned());
+        awaited.retain(|it| !users.contains(it));
+        match before {
+            Some(_) if is_unchanged => users.clear(),
+            Some(_) => users.extend(awaited.iter().cloned()),
+            None => drop(users.insert(self.own_event(self.member.join()).await?.sender().into())),
+        }
+        users.extend(named);
+        let has_holes =
+            awaited.drain(..awaited.len().saturating_sub(MAX_AWAITED)).len() > 0 || has_holes;
         // A join can be in a gap, or have reached the timeline on a branch that is only merged now.
         if has_holes || has_gap || !is_unchanged {
             users.extend(self.member.users_with_joins().await?);
@@ -296,6 +305,7 @@ impl View for MemberView<'_> {
             pending_join,
             has_gap,
             has_all_users: had_all_users,
+            awaited,
         };
         let fed = Some(fed.into());
         let mut extent = Extent { end, print: epoch, is_narrowed: true, fed, ..Extent::default() };
@@ -323,7 +333,8 @@ impl View for MemberView<'_> {
         let stored = self.member.stored_event(last).await?.filter(|it| !it.is_backfilled);
         let end = stored.map_or(extent.end, |it| extent.end.min(it.position as usize + 1));
         let (state_hash, entries) = (finding.state_hash.to_string(), finding.entries);
-        let fed = FedState { heads: vec![last], state_hash, entries, pending_join: None, ..*fed };
+        let fed =
+            FedState { heads: vec![last], state_hash, entries, pending_join: None, ..fed.clone() };
         Ok(Extent { end, ends_at_heads: true, fed: Some(fed.into()), ..extent.clone() })
     }
 
