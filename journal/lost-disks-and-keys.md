@@ -49,7 +49,7 @@ answer both, but a small federation has none.
 The sender's word is out of the question. Making `peers` full notaries was the obvious fix, and too wide: until then a
 bad peer cost only time, and as a notary it could sign as any admin or witness. So keys are *borrowed*, narrowly: only
 without notaries, only from the server's own settings (one peer, or `threshold` witnesses that agree), only for a server
-that does not answer and of which no key is known, and never for a witness. A server takes back its own key only in the
+that does not answer and of which no key is known, and never for a witness ([later](bugs/a-witness-that-was-down-left-a-newcomer-deaf.md) also for one, but only for its events). A server takes back its own key only in the
 day after it has made a new one, since it then publishes that key to everybody.
 
 This does widen trust. One peer, or *t* witnesses, can make up a key for a server that is out of reach and was never

@@ -2,9 +2,10 @@
 from lib.clients import Person, homeserver
 from lib.federation import escape, patiently
 from lib.gaps import Home, await_state, start_together
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 
 
+@must_hold
 def member_hears_the_room_while_one_of_three_witnesses_is_down():
     """Two of three witnesses suffice, and one is down when a user joins. No notary has its key. The join succeeds, so the user
     must get the room's messages. In the control all three are up."""

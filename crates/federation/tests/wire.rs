@@ -206,14 +206,24 @@ async fn a_key_is_borrowed_only_from_enough_lenders_and_only_for_a_stranger_that
             threshold: 2,
             own_key_is_new: false,
         });
-        keyring.obtain(vec![(gone.clone(), KEY_ID.into())], Some(first)).await.is_empty()
+        keyring.obtain(vec![(gone.clone(), KEY_ID.into())], Some(first)).await;
+        let is_believed = keyring.keys().get(gone, KEY_ID).is_some();
+        assert_eq!(keyring.witness_keys([gone.as_str()]).get(gone, KEY_ID).is_some(), is_believed);
+        (keyring.event_keys().get(gone, KEY_ID).is_some(), is_believed)
     };
-    assert!(borrows(&[first], &[], None).await);
-    assert!(borrows(&[], &[first, second], None).await);
-    assert!(!borrows(&[], &[first, ignorant], None).await, "too few witnesses");
-    assert!(!borrows(&[first], &[gone], None).await, "it is a witness");
-    assert!(!borrows(&[first], &[], Some("ed25519:other")).await, "another key of it is known");
-    assert!(!borrows(&[], &[], None).await, "the carrier is no lender");
+    let (believed, for_events, unknown) = ((true, true), (true, false), (false, false));
+    assert_eq!(borrows(&[first], &[], None).await, believed);
+    assert_eq!(borrows(&[], &[first, second], None).await, believed);
+    assert_eq!(borrows(&[], &[first, ignorant], None).await, unknown, "too few witnesses");
+    assert_eq!(borrows(&[first], &[gone], None).await, for_events, "it is a witness");
+    assert_eq!(borrows(&[], &[first, second, gone], None).await, for_events, "it is a witness");
+    assert_eq!(borrows(&[], &[first, gone], None).await, unknown, "too few other witnesses");
+    assert_eq!(
+        borrows(&[first], &[], Some("ed25519:other")).await,
+        unknown,
+        "another key of it is known"
+    );
+    assert_eq!(borrows(&[], &[], None).await, unknown, "the carrier is no lender");
 
     let borrows_beside = async |notaries: &[&String]| {
         let client = Client::new(key_of("own.test", 5), &trial()).unwrap();
@@ -221,7 +231,8 @@ async fn a_key_is_borrowed_only_from_enough_lenders_and_only_for_a_stranger_that
         let keyring = Keyring::new(client, Keys::default(), notaries, Box::new(|_, _| ()));
         let replicas = vec![first.as_str().into()];
         keyring.borrow_from(KeySources { replicas, threshold: 1, ..KeySources::default() });
-        keyring.obtain(vec![(gone.clone(), KEY_ID.into())], None).await.is_empty()
+        keyring.obtain(vec![(gone.clone(), KEY_ID.into())], None).await;
+        keyring.keys().knows(gone)
     };
     assert!(borrows_beside(&[ignorant]).await, "the notary has answered without the key");
     assert!(!borrows_beside(&[&"127.0.0.1:1".into()]).await, "no notary has answered");

@@ -69,8 +69,8 @@ pub(super) enum Source {
     Notarised,
     /// Our witnesses gave it to us. We do not sign it as a notary.
     Borrowed,
-    /// A replica gave it to us, and it counts only for events. Either that replica has only pinned it,
-    /// or it is one of our witnesses' or notaries', whose word the replica could otherwise make up.
+    /// It counts only for events. Either a replica has only pinned it, or it is a witness's or a notary's, and came
+    /// from a replica or from other witnesses, who could otherwise make up that server's word.
     Lent,
 }
 

@@ -3,7 +3,8 @@
 //! A room that names notaries needs this only for a create event before version 12. In any other
 //! room, one newcomer that joins and vanishes would otherwise stop every later one for good. Those
 //! who are asked come from our own settings, as notaries do, but they are believed far less: never
-//! about a server that has told us any key itself, and never about a witness or a notary.
+//! about a server that has told us any key itself. A witness's or a notary's key from them counts only
+//! for events, so that they cannot make up its word.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -56,7 +57,7 @@ impl Keyring {
         let Some(lenders) = self.0.lenders.get() else { return };
         let may_borrow = |(server, _): &&KeyName| match server == self.own_name() {
             true => lenders.own_key_is_new,
-            false => !self.keys().knows(server) && !self.is_witness_or_notary(server),
+            false => !self.keys().knows(server),
         };
         let wanted: Vec<_> = wanted.iter().filter(may_borrow).cloned().collect();
         let has_lenders = !lenders.replicas.is_empty() || !lenders.witnesses.is_empty();
@@ -94,7 +95,7 @@ impl Keyring {
             .collect();
         // Copies of one document can differ in their dates, so it is the keys that are counted.
         let mut support = BTreeMap::<_, HashSet<_>>::new();
-        while wanted.iter().any(|(server, key_id)| self.key(server, key_id).is_none())
+        while wanted.iter().any(|(server, key_id)| self.event_keys().get(server, key_id).is_none())
             && let Some((lender, documents)) = answers.next().await
         {
             for document in documents {
@@ -102,11 +103,13 @@ impl Keyring {
                 let claim = (document.server().to_owned(), keys.collect::<Vec<_>>());
                 let supporters = support.entry(claim).or_default();
                 supporters.insert(lender);
-                if lenders.replicas.contains(lender) {
-                    self.learn(&document, Source::Direct);
-                } else if supporters.len() >= lenders.threshold {
-                    self.learn(&document, Source::Borrowed);
-                }
+                let source = match lenders.replicas.contains(lender) {
+                    true => Source::Direct,
+                    false if supporters.len() >= lenders.threshold => Source::Borrowed,
+                    false => continue,
+                };
+                let is_chosen = self.is_witness_or_notary(document.server());
+                self.learn(&document, if is_chosen { Source::Lent } else { source });
             }
         }
     }

@@ -133,7 +133,8 @@ impl Keyring {
             .await;
         self.drop_known(&mut wanted);
         self.borrow(&wanted).await;
-        self.drop_known(&mut wanted);
+        let keys = self.event_keys();
+        wanted.retain(|(server, key_id)| keys.get(server, key_id).is_none());
         wanted
     }
 
