@@ -165,14 +165,12 @@ impl Cast {
         serde_json::from_str(text.lines().last().unwrap()).unwrap()
     }
 
-    /// The first status of a join that passes stage 1, if need be after retries. It hangs up then, since the
+    /// The first status of a join that passes stage 1. It hangs up then, since the
     /// answer to a join that only one resident holds does not end before its history has come.
     #[track_caller]
     pub fn begin_join(&self, node: &Node, via: &[&String]) -> Value {
         let request = json!({"user": node.user("new"), "via": via, "until": "verified"});
-        let (path, mut first) = (self.path("join"), None);
-        eventually(|| first.insert(node.post_and_hang_up(&path, &request.to_string())).0 != 503);
-        let (code, status) = first.unwrap();
+        let (code, status) = node.post_and_hang_up(&self.path("join"), &request.to_string());
         assert!(code == 200 && status["error"].is_null(), "{status}");
         status
     }
