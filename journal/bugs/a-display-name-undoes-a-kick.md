@@ -16,5 +16,14 @@ Two templates count as the same place whatever the user says in them, so a new n
 
 **What failed.** Sending the name later only moves the moment.
 
-**What remains.** With the name in the first join, whoever had registered a lost account's name could write into that account's rooms (`lost-name-s-new-account-writes-nothing-into-its-rooms`).
-So an account that is made after an accepted loss joins another server's room without a name or a reason, and its name follows once the room has cleared it. That event can still cross a kick.
+## After an accepted loss
+
+With the name in the first join, whoever had registered a lost account's name could write into that account's rooms (`lost-name-s-new-account-writes-nothing-into-its-rooms`).
+So at first an account that was made after a loss joined without a name, and its name followed. That event could still cross a kick.
+
+The template now decides. One that cites only the create event, the power levels and the join rules is of a public room that does not know the name, and one that cites the account's own invite
+is of a room that has asked for it. There the first join has the name. Any other join has no words. The name then follows only in a restricted room, where that event has no authoriser and so loses to a kick.
+The test is `new-account-joins-a-public-room-with-one-event`.
+
+**Cost.** In a public room in which the name has an earlier entry, such as a declined invite, that account has no display name until it sets one.
+The cited events are only counted, so a room without power levels or without join rules passes for one that does not know the name.

@@ -6,7 +6,7 @@
 
 **Cause.** A new account's probation looked only at the name's memberships.
 
-**Fix.** The probation also asks whether the name has had a power without a break since before the account. If so, the account cannot write in that room, nor join it if this server is in it already.
+**Fix.** The probation also asks whether the name has had a power without a break since before the account. If so, the account cannot write in that room. [What counts as older](a-slow-clock-gives-a-stranger-a-lost-name-s-room.md) was changed later.
 That locks nothing else, since any room can give a power to any name, under any date. It ends when the room takes the power away, and may then give it anew, or when the operator gives the name back.
 
 This had been put off as a search of all the room's power levels, which a member cannot make cheaply. But the search ends at the first levels that lack the power or are older than the account, so for a user without power it reads only the present ones.
