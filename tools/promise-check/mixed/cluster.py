@@ -18,6 +18,8 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
+import deaths
+
 from . import machine
 from .record import Line
 
@@ -110,7 +112,8 @@ class Server:
                 [self.program, "serve", "--trial", "--name", self.name, "--listen", self.name, "--api-listen", f"{self.address}:{LOCAL}",
                  f"--set=client.listen={self.address}:{CLIENT}", f"--set=client.registration_token={self.registration_token}",
                  "--data", self.data, "--signing-key", self.key, *returned, *self.flags],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=20000 + self.number, env=os.environ | self.machine.environment)
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, group=20000 + self.number, env=os.environ | self.machine.environment)
+        deaths.watch(self, self.process, os.getpid())
 
     def send_signal(self, how: int) -> None:
         assert self.process, f"{self.label} does not run"
@@ -118,6 +121,7 @@ class Server:
 
     def stop(self, how: int = signal.SIGKILL) -> None:
         if process := self.process:
+            self.process = None
             if process.poll() is not None:
                 self.cluster.note("exit", server=self.label, status=process.returncode)
             process.send_signal(how)
@@ -127,7 +131,6 @@ class Server:
                 self.cluster.note("exit", server=self.label, status="still runs a minute after SIGTERM")
                 process.kill()
                 process.wait()
-            self.process = None
 
     def call(self, method: str, path: str, body: Line | None = None, timeout: float = 15, port: int = LOCAL, token: str | None = None, raw: bool = False) -> tuple[Line, Any]:
         """Returns what is recorded of every call, and the answer. The code is HTTP's, or "down" or "silent"."""

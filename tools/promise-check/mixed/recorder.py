@@ -175,6 +175,7 @@ def record(options: argparse.Namespace, folder: Path) -> None:
     except Exception:  # noqa: BLE001 (the judge fails the run)
         run.cluster.note("checker error", error=traceback.format_exc())
         traceback.print_exc()
-    for server in run.everybody:
-        server.stop()
-    (args.out / "record.jsonl").write_text("".join(json.dumps(line) + "\n" for line in list(run.cluster.record)))
+    finally:
+        for server in run.everybody:
+            server.stop()
+        (args.out / "record.jsonl").write_text("".join(json.dumps(line) + "\n" for line in list(run.cluster.record)))
