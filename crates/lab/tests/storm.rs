@@ -151,6 +151,31 @@ fn bans_and_redactions_hold_in_a_storm_and_its_report_notices_if_not() {
 }
 
 #[test]
+fn a_wide_storm_counts_its_witnesses_questions_and_its_report_notices_a_missing_remark() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let wide = SMALL.replace("--duration 8", "--duration 20 --wide --spammers 2");
+    let (code, summary) = storm(&format!("{wide} --patience 240 --out out"), folder);
+    assert_eq!(code, Some(0), "{summary}");
+    let [calm, after_death] = ["calm", "after_death"].map(|it| &summary["wide"][it]);
+    assert_eq!([&calm["messages"], &after_death["messages"]], [10, 16]);
+    assert_eq!(after_death["servers"], 21, "the dead witness is not read");
+    assert!(after_death["questions_at_busiest_witness"].as_f64() > Some(0.0), "{summary}");
+    assert!(after_death["delivery_p99_ms"].is_number(), "{summary}");
+    assert!(calm["routes"]["timeline"].is_null(), "the storm's own requests do not count");
+
+    let unheard = |it: &mut Value| {
+        it.pointer("/inbox/since_ms")?.as_f64().filter(|ms| *ms < 19_500.0)?;
+        set(it, "/inbox/limited", json!(false)).and(set(it, "/inbox/talk_ms/25", Value::Null))
+    };
+    assert_eq!(report_spoilt(folder, unheard)["undelivered"], 1);
+    let vanished = |it: &mut Value| set(it, "/said/1/1", json!(format!("${}", "A".repeat(43))));
+    assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
+    let unsaid = |it: &mut Value| set(it, "/said/1", Value::Null);
+    assert_eq!(report_spoilt(folder, unsaid)["unacknowledged"], 1);
+}
+
+#[test]
 fn clients_sync_in_a_storm_and_its_report_notices_each_broken_promise() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

@@ -47,6 +47,10 @@ impl Api {
         list["rooms"][0]["resolved"].as_u64().map(|count| count as usize)
     }
 
+    pub async fn metrics(&self) -> Result<String> {
+        Ok(String::from_utf8(self.bytes("/metrics", None).await?)?)
+    }
+
     pub async fn import(&self, lines: String) -> Result<()> {
         self.post_events("/_roomstate/v1/import", lines).await
     }

@@ -15,6 +15,7 @@ use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use super::lists::{Lists, Quorum};
 use super::moderator::add_spammers;
 use super::records::{Goals, Script, place_of};
+use super::wide;
 use crate::loopback::roomstate_binary;
 
 /// Arguments of `roomstate-lab storm`.
@@ -37,7 +38,7 @@ pub struct Args {
     /// Replay this schedule instead of drawing one.
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "residents", "newcomers", "duration", "users_per_hour", "without", "calm",
-        "one_default_in", "lone_notary", "lists", "spammers"
+        "one_default_in", "lone_notary", "lists", "spammers", "wide"
     ])]
     schedule: Option<PathBuf>,
     /// The build of the server to measure [default: the one beside this program].
@@ -64,14 +65,20 @@ pub struct Args {
     #[arg(long, value_name = "FATE", conflicts_with = "no_room_notaries")]
     lone_notary: Option<LoneNotary>,
     /// How newcomers choose witnesses [default: three of nine, with a quorum on each side].
-    #[arg(long, value_name = "KIND")]
+    #[arg(long, value_name = "KIND", conflicts_with = "wide", group = "listing")]
     lists: Option<Lists>,
     /// The threshold and length of those lists [default: 3-of-9 if blind, 3-of-5 if shared].
-    #[arg(long, value_name = "K-of-N", requires = "lists")]
+    #[arg(long, value_name = "K-of-N", requires = "listing")]
     quorum: Option<Quorum>,
     /// So many spammers come during the storm. A moderator bans each, and redacts its words.
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    spammers: u16,
+    #[arg(long, value_name = "N")]
+    spammers: Option<u16>,
+    /// Many servers in a small room name the same witnesses, whose lead dies. It reports their load.
+    #[arg(long, group = "listing", conflicts_with_all = ["hosts", "lone_notary", "one_resident_in"])]
+    wide: bool,
+    /// The part of one core that each witness of a wide storm may use.
+    #[arg(long, default_value_t = 100, value_name = "PERCENT", requires = "wide")]
+    witness_cpu: u16,
     /// So many users of each honest newcomer join, and follow the room with Matrix clients.
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub(super) clients: u16,
@@ -151,15 +158,19 @@ pub struct Args {
 
 impl Args {
     pub(super) fn room_scale(&self) -> f64 {
-        self.room_scale.unwrap_or(self.scale)
+        self.room_scale.unwrap_or(if self.wide { wide::ROOM_SCALE } else { self.scale })
+    }
+
+    fn until(&self) -> Option<Stage> {
+        self.until.or(self.wide.then_some(Stage::Verified))
     }
 
     pub(super) fn goals(&self) -> Goals {
-        self.until.map_or(Goals::OneResidentIn(self.one_resident_in), Goals::All)
+        self.until().map_or(Goals::OneResidentIn(self.one_resident_in), Goals::All)
     }
 
     pub(super) fn patience(&self) -> Duration {
-        let furthest = place_of(self.until.unwrap_or(Stage::Resident));
+        let furthest = place_of(self.until().unwrap_or(Stage::Resident));
         Duration::from_secs(self.patience.unwrap_or([45, 90, 1200][furthest]).into())
     }
 
@@ -187,22 +198,28 @@ impl Args {
         let residents =
             self.residents.unwrap_or(hosts.unwrap_or(scaled(1000.0)).max(MIN_RESIDENTS));
         ensure!(residents >= MIN_RESIDENTS, "a storm needs {MIN_RESIDENTS} residents or more");
-        let without = if self.calm { Hardship::value_variants() } else { &self.without }.to_vec();
+        let mut without =
+            if self.calm { Hardship::value_variants() } else { &self.without }.to_vec();
+        without.extend(wide::WITHOUT.into_iter().filter(|_| self.wide));
         // Freshness is measured from 30 s after the heal on.
         let shortest = if without.contains(&Hardship::Partition) { 10 } else { 90 };
+        let usual = if self.wide { wide::SECONDS } else { scaled(600.0).max(shortest) as u64 };
         let weather = Weather {
             seed: self.seed,
             machines: hosts.unwrap_or(residents),
             residents,
             newcomers: self.newcomers.unwrap_or(3 * residents),
-            duration_ms: 1000 * self.duration.unwrap_or(scaled(600.0).max(shortest) as u64),
+            duration_ms: 1000 * self.duration.unwrap_or(usual),
             users_per_hour: self.users_per_hour.into(),
             without,
         };
         let drawn = weather.schedule();
         let mut schedule = drawn.clone();
-        if let Some(lists) = self.lists {
+        if let Some(lists) = self.lists.or(self.wide.then_some(Lists::Shared)) {
             lists.apply(self.quorum, &weather, &mut schedule)?;
+        }
+        if self.wide {
+            wide::widen(&mut schedule, self.witness_cpu, self.seed);
         }
         if let Some(one_in) = self.one_default_in {
             unconfigure(&mut schedule, one_in);
@@ -210,7 +227,8 @@ impl Args {
         if let Some(fate) = self.lone_notary {
             fate.apply(&mut schedule)?;
         }
-        add_spammers(&mut schedule, self.spammers.into());
+        let spammers = self.spammers.unwrap_or(if self.wide { wide::SPAMMERS } else { 0 });
+        add_spammers(&mut schedule, spammers.into());
         Ok(if schedule == drawn { Script::Drawn(weather) } else { Script::Given(schedule.into()) })
     }
 }

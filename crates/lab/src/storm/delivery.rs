@@ -270,7 +270,7 @@ impl Outcome {
 }
 
 /// How long 99% of a message's receivers waited, if it has any.
-fn nearly_all(waits: impl IntoIterator<Item = Option<f64>>) -> Option<Option<f64>> {
+pub(super) fn nearly_all(waits: impl IntoIterator<Item = Option<f64>>) -> Option<Option<f64>> {
     let waits = sorted(waits);
     (!waits.is_empty()).then(|| Some(percentile(&waits, 99)))
 }

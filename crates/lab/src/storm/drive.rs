@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
-use futures::future::{FutureExt, LocalBoxFuture};
+use futures::future::{FutureExt, LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use roomstate_event::EventId;
 use roomstate_node::join::Stage;
@@ -18,16 +18,20 @@ use super::api::Api;
 use super::cast::Cast;
 use super::clock::Clock;
 use super::fleet::{Fleet, until_ready};
+use super::load::Load;
 use super::moderator::Case;
 use super::network::Network;
 use super::readers::Readers;
 use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, Wait, place_of};
 use super::schedule::{Blow, Fault};
 use super::stock::Stock;
+use super::wide::{Wide, type_of_remark};
 
 const RETRY: Duration = Duration::from_millis(250);
 /// How long after the only notary has gone down its members send an event.
 const AFTER_NOTARY_MS: u64 = 1_000;
+/// The time that all servers get to show their metrics.
+const READING_MS: u64 = 500;
 
 pub struct Driver<'a> {
     pub cast: &'a Cast,
@@ -69,6 +73,8 @@ impl Driver<'_> {
             .chain(users.map(|number| self.add_user(number).boxed_local()))
             .chain(spam.map(|number| self.moderate(number).boxed_local()))
             .chain(faults.map(|fault| self.strike(fault).boxed_local()))
+            .chain((0..schedule.talk().len()).map(|number| self.remark(number).boxed_local()))
+            .chain(schedule.wide.iter().map(|wide| self.load_and_kill(wide).boxed_local()))
             .collect();
         acts.for_each(async |record| self.recorder.write(&record)).await;
     }
@@ -256,6 +262,47 @@ impl Driver<'_> {
             Ok(Err(error)) => Record::Trouble(format!("spammer {number} cannot act: {error:#}")),
             Err(_) => Record::Trouble(format!("the events of spammer {number} are not saved")),
         }
+    }
+
+    async fn remark(&self, number: usize) -> Record {
+        let (remark, event_type) = (self.cast.schedule.talk()[number], type_of_remark(number));
+        sleep_until(self.clock.at(remark.at_ms)).await;
+        let mut refusals = Join::default();
+        let sending = self.send(remark.server, &event_type, &event_type, &mut refusals);
+        Record::Said(number, timeout_at(self.deadline, sending).await.ok())
+    }
+
+    /// Reads the load at the ends of each stretch, and kills the witness that has asked most
+    /// questions in the calm one. Where rounds are shared, that is their lead.
+    async fn load_and_kill(&self, wide: &Wide) -> Record {
+        let (schedule, at_ms) = (&self.cast.schedule, wide.death_ms);
+        let all = Vec::from_iter(self.fleet.keys().copied().filter(|&it| schedule.is_honest(it)));
+        let ends = wide.stretches(schedule).map(|it| it.1.start).into_iter();
+        let recording = join_all(ends.chain([schedule.duration_ms]).map(async |due_ms| {
+            let loads = self.loads(&all, due_ms).await;
+            loads.into_iter().for_each(|load| self.recorder.write(&Record::Load(load)));
+        }));
+        let killing = async {
+            let before = self.loads(&wide.witnesses, wide.calm_ms).await;
+            let asked = |now: &&Load| {
+                let before = before.iter().find(|it| it.server == now.server);
+                now.asked.saturating_sub(before.map_or(0, |it| it.asked))
+            };
+            let loads = self.loads(&wide.witnesses, at_ms).await;
+            let server =
+                loads.iter().rev().max_by_key(asked).map_or(wide.witnesses[0], |it| it.server);
+            eprintln!("server {server} dies, of the witnesses {:?}", wide.witnesses);
+            let for_ms = schedule.duration_ms - at_ms;
+            self.strike(&Fault { at_ms, server, blow: Blow::Kill, for_ms }).await
+        };
+        tokio::join!(recording, killing).1
+    }
+
+    /// Reads them just before `due_ms`, since a fault may begin or end at that time.
+    async fn loads(&self, servers: &[usize], due_ms: u64) -> Vec<Load> {
+        sleep_until(self.clock.at(due_ms.saturating_sub(READING_MS))).await;
+        let read = |&it: &usize| Load::read(it, &self.fleet[&it], self.clock, due_ms);
+        join_all(servers.iter().map(read)).await.into_iter().flatten().collect()
     }
 
     async fn strike(&self, &Fault { at_ms, server, blow, for_ms }: &Fault) -> Record {

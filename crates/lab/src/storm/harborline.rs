@@ -143,6 +143,7 @@ impl Draw {
             attacks: Vec::new(),
             cuts: Vec::new(),
             spam: Vec::new(),
+            wide: None,
             heal_ms: weather.has(Hardship::Partition).then(|| share(duration_ms, HEAL)),
             round_trips_ms: weather.has(Hardship::Delays).then_some(ROUND_TRIPS_MS),
             duration_ms,

@@ -15,6 +15,7 @@ use super::clock::Clock;
 use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
 use super::inbox::Inbox;
+use super::load;
 use super::meter::Stretch;
 use super::moderation::{Audit, present_token};
 use super::network::Network;
@@ -89,8 +90,10 @@ impl Host<'_> {
         });
         self.set_meters(&fleet);
         let reading = keep_reading(&fleet, clock);
+        let holding =
+            schedule.wide.as_ref().map(|it| load::hold(&fleet, &it.witnesses, it.cpu_percent));
         let observers = self.play(&fleet, clock, network.as_ref(), &readers).await;
-        drop((measuring, reading));
+        drop((measuring, reading, holding));
 
         self.record_usage(&fleet, network.as_ref()).await?;
         self.record_time_spent(&fleet);

@@ -10,6 +10,8 @@ use sha2::{Digest, Sha256};
 
 use super::cast::Cast;
 use super::moderation::{Content, Sightings};
+use super::schedule::Schedule;
+use super::wide::note_remark;
 
 /// What one newcomer's timeline has shown. It is small although it covers every message, so that
 /// thousands of them can be collected.
@@ -24,6 +26,9 @@ pub struct Inbox {
     pub fingerprints: u64,
     /// When each of the messages that are timed was shown.
     pub probes_ms: Vec<Option<u32>>,
+    /// The same for the remarks of a wide storm.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub talk_ms: Vec<Option<u32>>,
     /// Whether the timeline has said that it lacks events.
     pub limited: bool,
     /// The token after its first page, and when that had come.
@@ -38,6 +43,7 @@ pub struct Authors {
     /// By their users.
     pub arrivals: HashMap<String, usize>,
     probe_stride: usize,
+    remarks: usize,
 }
 
 /// An answer of the local API's `timeline`.
@@ -78,7 +84,8 @@ pub fn fingerprint(id: impl Display, body: &str, state_hash: &str) -> u64 {
 impl Authors {
     pub fn new(cast: &Cast) -> Self {
         let users = cast.schedule.arrivals.iter().map(|it| cast.first_user(it.server));
-        Self { arrivals: users.zip(0..).collect(), probe_stride: cast.schedule.message_stride() }
+        let (probe_stride, remarks) = (cast.schedule.message_stride(), cast.schedule.talk().len());
+        Self { arrivals: users.zip(0..).collect(), probe_stride, remarks }
     }
 
     /// The place in the schedule's `arrivals`, if the event is a newcomer's message.
@@ -99,7 +106,7 @@ impl Authors {
 impl Inbox {
     pub fn new(server: usize, authors: &Authors) -> Self {
         let (shown, probes_ms) = ("0".repeat(authors.arrivals.len()), vec![None; authors.probes()]);
-        Self { server, shown, probes_ms, ..Self::default() }
+        Self { server, shown, probes_ms, talk_ms: vec![None; authors.remarks], ..Self::default() }
     }
 
     pub fn times_shown(&self, arrival: usize) -> u8 {
@@ -112,11 +119,18 @@ impl Inbox {
         is_due && !self.limited && self.times_shown(arrival) == 0
     }
 
+    /// The same for a remark, if it has been acknowledged.
+    pub fn lacks_remark(&self, number: usize, schedule: &Schedule) -> bool {
+        let is_due = self.since_ms.is_some_and(|ms| ms < schedule.talk()[number].at_ms as f64);
+        is_due && !self.limited && self.talk_ms.get(number).is_none_or(Option::is_none)
+    }
+
     pub fn note(&mut self, page: &Page, authors: &Authors, now_ms: f64) {
         self.limited |= page.limited;
         self.first_token.get_or_insert_with(|| (page.next.clone(), now_ms));
         for Shown { event_id, state_hash, event } in &page.events {
             self.sightings.note(&event.content);
+            note_remark(&mut self.talk_ms, &event.event_type, Some(now_ms as u32));
             let Some(arrival) = authors.arrival(&event.event_type, &event.sender) else { continue };
             let shown = fingerprint(event_id, event.content.text(), state_hash);
             self.note_message(arrival, shown, authors, now_ms);

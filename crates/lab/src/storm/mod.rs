@@ -9,6 +9,8 @@
 //! 3. `outcome` checks all records against the `oracle`, and `report`, `headline` and `delivery`
 //!    set them against the targets. `reach` says which servers could have answered, and `split` which
 //!    residents have ended apart. `phases` says where the time went, by each server's `meter`.
+//!
+//! A `wide` storm also reads each server's `load`, and `width` has its figures.
 
 mod api;
 mod args;
@@ -25,6 +27,7 @@ mod headline;
 mod host;
 mod inbox;
 mod lists;
+mod load;
 mod meter;
 mod moderation;
 mod moderator;
@@ -43,6 +46,8 @@ mod report;
 pub(crate) mod schedule;
 mod split;
 mod stock;
+mod wide;
+mod width;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

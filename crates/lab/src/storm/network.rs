@@ -20,6 +20,8 @@ use super::proxies::{Request, Traffic};
 
 /// The processes do not share their uplinks, so they are as few as 20,000 descriptors each allow.
 const SERVERS_PER_PROCESS: usize = 200;
+/// In a wide storm, hundreds of servers arrive at once and connect to dozens each.
+const SERVERS_PER_PROCESS_IF_WIDE: usize = 48;
 
 /// Dropping it ends the processes.
 pub struct Network(Vec<ProxyProcess>);
@@ -33,7 +35,10 @@ struct ProxyProcess {
 impl Network {
     /// Opens these servers' proxies. If the schedule has a partition, it is in force.
     pub async fn start(cast: &Cast, local: &[usize]) -> Result<Self> {
-        let count = local.len().div_ceil(SERVERS_PER_PROCESS);
+        let count = local.len().div_ceil(match cast.schedule.wide {
+            Some(_) => SERVERS_PER_PROCESS_IF_WIDE,
+            None => SERVERS_PER_PROCESS,
+        });
         // Residents come first and have the most connections, so each process gets some of them.
         let share = |first| local[first..].iter().step_by(count).copied().collect();
         try_join_all((0..count).map(|it: usize| ProxyProcess::start(cast, share(it))))

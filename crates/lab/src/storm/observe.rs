@@ -19,6 +19,7 @@ use super::moderation::MARK;
 use super::records::{Record, Timeline};
 use super::schedule::Schedule;
 use super::stock::{Preamble, Stock, VERSION};
+use super::wide::note_remark;
 
 /// Times of arrival are late by up to this much.
 const POLL: Duration = Duration::from_millis(50);
@@ -111,8 +112,9 @@ impl Observer {
         let (probes_ms, mut descent) = (vec![None; probes.len()], Descent::new(preamble));
         let authors = Authors::new(cast);
         let messages_ms = vec![None; authors.probes()];
+        let (server, talk_ms) = (self.server, vec![None; schedule.talk().len()]);
         let mut timeline =
-            Timeline { server: self.server, probes_ms, messages_ms, merged_ms: None, events: 0 };
+            Timeline { server, probes_ms, messages_ms, talk_ms, merged_ms: None, events: 0 };
         let origins: HashSet<_> = (0..schedule.servers.len()).map(|it| cast.name(it)).collect();
         let name = cast.name(self.server);
 
@@ -133,6 +135,7 @@ impl Observer {
             if let Some(probe) = arrival.and_then(|it| authors.probe(it)) {
                 timeline.messages_ms[probe] = timeline.messages_ms[probe].or(seen_ms);
             }
+            note_remark(&mut timeline.talk_ms, event.event_type(), seen_ms);
             if origins.contains(event.origin()) {
                 records.extend(scribes.record(&event, self.server, event.origin() == name)?);
             } else if memchr::memmem::find(&line, MARK.as_bytes()).is_some() {

@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::cast::Cast;
 use super::clients::Household;
 use super::inbox::{Authors, Inbox};
+use super::load::Load;
 use super::meter::{Spent, Stretch};
 use super::moderation::Audit;
 use super::oracle::Oracle;
@@ -35,6 +36,9 @@ pub struct Outcome {
     pub households: BTreeMap<usize, Household>,
     /// With spam, of every honest server in the room.
     pub audits: Vec<Audit>,
+    /// When each remark of a wide storm was acknowledged.
+    pub said: BTreeMap<usize, f64>,
+    pub loads: Vec<Load>,
     pub outages: Vec<Outage>,
     pub usage: Vec<Usage>,
     pub spent: Vec<(usize, Stretch, Spent)>,
@@ -157,6 +161,8 @@ struct Sorted {
     households: BTreeMap<usize, Household>,
     users: BTreeMap<usize, User>,
     spam: Vec<EventId>,
+    said: BTreeMap<usize, (f64, EventId)>,
+    loads: Vec<Load>,
     audits: Vec<Audit>,
     events: Vec<Pdu>,
     endings: Vec<Ending>,
@@ -189,6 +195,7 @@ impl Outcome {
         let acknowledged = acknowledged.chain(sorted.joins.values().filter_map(|it| it.message));
         let later = sorted.joins.values().filter_map(|it| it.without_notary?.event_id);
         let later = later.chain(sorted.spam.iter().copied());
+        let acknowledged = acknowledged.chain(sorted.said.values().copied());
         let lost =
             acknowledged.map(|(_, id)| id).chain(later).filter(|id| !oracle.holds(id)).count();
 
@@ -212,6 +219,8 @@ impl Outcome {
             inboxes: sorted.inboxes,
             households: sorted.households,
             audits: sorted.audits,
+            said: sorted.said.into_iter().map(|(number, (ms, _))| (number, ms)).collect(),
+            loads: sorted.loads,
             outages: sorted.outages,
             usage: sorted.usage,
             spent: sorted.spent,
@@ -244,6 +253,8 @@ impl Sorted {
                 Record::User(user) => drop(all.users.insert(user.user, user)),
                 Record::Spam(events) => all.spam.extend(events),
                 Record::Audit(audit) => all.audits.push(audit),
+                Record::Said(number, it) => all.said.extend(it.map(|it| (number, it))),
+                Record::Load(load) => all.loads.push(load),
                 Record::Outage(outage) => all.outages.push(outage),
                 Record::Event(json) => all.events.push(Pdu::parse(json.get().as_bytes(), VERSION)?),
                 Record::Timeline(it) => drop(all.timelines.insert(it.server, it)),

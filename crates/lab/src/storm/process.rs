@@ -69,6 +69,11 @@ impl Process {
         Some(Path::new("/proc").join(self.life.lock().process.id()?.to_string()))
     }
 
+    /// The processor time of the running process.
+    pub fn cpu_seconds(&self) -> Option<f64> {
+        cpu_seconds_of(&self.folder_in_proc()?)
+    }
+
     /// Takes a look, and returns the usage so far. It needs Linux's `/proc`, and is 0 elsewhere.
     pub fn measure(&self) -> Usage {
         let look = self.folder_in_proc().and_then(|folder| look_at(&folder));
@@ -94,16 +99,13 @@ impl Process {
 
 /// The disk in it is that of the deleted files that the process still has open.
 fn look_at(process: &Path) -> Option<Usage> {
-    let (status, stat) = (read(&process.join("status"))?, read(&process.join("stat"))?);
+    let (status, cpu_seconds) = (read(&process.join("status"))?, cpu_seconds_of(process)?);
     let mib = |name| {
         let kib: f64 = status.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
         Some(kib / 1024.0)
     };
     let memory_mib = mib("VmHWM:")?;
     let own_memory_mib = memory_mib - mib("RssFile:")? - mib("RssShmem:")?;
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
-    let cpu_seconds = ticks / rustix::param::clock_ticks_per_second() as f64;
     let mut usage = Usage { memory_mib, own_memory_mib, cpu_seconds, ..Usage::default() };
     for descriptor in fs::read_dir(process.join("fd")).ok()?.flatten() {
         let target = fs::read_link(descriptor.path()).unwrap_or_default();
@@ -114,6 +116,13 @@ fn look_at(process: &Path) -> Option<Usage> {
         }
     }
     Some(usage)
+}
+
+fn cpu_seconds_of(process: &Path) -> Option<f64> {
+    let stat = read(&process.join("stat"))?;
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
+    Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 
 /// What the busiest network interface of this machine has sent, loopback aside.

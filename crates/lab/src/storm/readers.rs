@@ -51,7 +51,9 @@ impl Readers {
         let inboxes = self.inboxes();
         let synced =
             Vec::from_iter(self.clients.households().into_iter().flat_map(|it| it.inboxes));
+        let is_heard = |remark| !inboxes.iter().any(|it| it.lacks_remark(remark, &cast.schedule));
         synced.iter().all(|it| it.since_ms.is_some())
+            && (0..cast.schedule.talk().len()).all(is_heard)
             && inboxes.iter().all(|author| {
                 let arrival = self.authors.arrivals[&cast.first_user(author.server)];
                 let made_ms = author.since_ms.unwrap_or(f64::INFINITY);

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::clients::Household;
 use super::harborline::Weather;
 use super::inbox::Inbox;
+use super::load::Load;
 use super::meter::{Spent, Stretch};
 use super::moderation::Audit;
 use super::schedule::Schedule;
@@ -32,6 +33,9 @@ pub enum Record {
     /// The events of a spammer and its moderator, once a resident has acknowledged them all.
     Spam(Vec<EventId>),
     Audit(Audit),
+    /// A remark of a wide storm, and when and as what it was acknowledged.
+    Said(usize, Option<(f64, EventId)>),
+    Load(Load),
     Outage(Outage),
     /// An event that was made during the storm.
     Event(Box<serde_json::value::RawValue>),
@@ -193,6 +197,9 @@ pub struct Timeline {
     pub probes_ms: Vec<Option<u32>>,
     /// The same for the newcomers' messages.
     pub messages_ms: Vec<Option<u32>>,
+    /// The same for the remarks of a wide storm.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub talk_ms: Vec<Option<u32>>,
     /// When it held both sides and had resolved an event that descends from both.
     pub merged_ms: Option<u32>,
     /// How many events it had at the end.

@@ -64,6 +64,7 @@ impl Outcome {
                 );
             }
             self.print_phases();
+            self.print_width();
             self.print_file_systems();
             headline.print();
         }
@@ -122,6 +123,7 @@ impl Outcome {
                 "limited_syncs": self.households.values().map(|it| it.limited_syncs).sum::<usize>(),
                 "with_expired_tokens": self.households.values().flat_map(|it| &it.inboxes).filter(|it| it.limited).count(),
             },
+            "wide": self.wide_summary(),
             "file_systems": self.file_systems,
             "joins": self.joins.len(),
             "wrong": self.wrong(),
@@ -184,6 +186,9 @@ impl Outcome {
                 it.server, it.undelivered
             )
         });
+        let unheard = (self.unheard()).map(|(server, count)| {
+            format!("the timeline of server {server} lacks {count} remarks")
+        });
         let troubles = self.troubles.iter().cloned();
         let split = self.split.iter().map(Camp::complaint);
         let unmoderated =
@@ -209,6 +214,7 @@ impl Outcome {
             .chain(roomless)
             .chain(disagreeing)
             .chain(undelivered)
+            .chain(unheard)
     }
 
     fn quorum_figures(&self, limit_ms: u32) -> Vec<Figure> {
@@ -510,7 +516,7 @@ impl Outcome {
     }
 
     fn undelivered(&self) -> usize {
-        self.joins.iter().map(|join| join.undelivered).sum()
+        self.joins.iter().map(|join| join.undelivered).chain(self.unheard().map(|it| it.1)).sum()
     }
 
     fn wrong(&self) -> usize {
@@ -531,7 +537,7 @@ impl Outcome {
 
     fn unacknowledged(&self) -> usize {
         let joins = self.users.iter().map(|user| user.acknowledged_ms).chain(self.clients_joins());
-        joins.filter(Option::is_none).count()
+        joins.filter(Option::is_none).count() + self.unsaid()
     }
 
     fn clients_joins(&self) -> impl Iterator<Item = Option<f64>> {

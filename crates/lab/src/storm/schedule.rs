@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::wide::{Remark, Wide};
 use crate::misbehave::Conduct;
 
 /// Machines are split into this many sites. The partition runs between the two halves.
@@ -31,6 +32,8 @@ pub struct Schedule {
     pub cuts: Vec<Cut>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spam: Vec<Spam>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wide: Option<Wide>,
     /// When the partition ends. It has been there since before the servers started.
     #[serde(default)]
     pub heal_ms: Option<u64>,
@@ -164,11 +167,27 @@ impl Schedule {
         ensure!(self.users.iter().all(|it| it.server < self.residents), "users need a resident");
         let takes_spam = |it: &Spam| it.server < self.residents && self.is_honest(it.server);
         ensure!(self.spam.iter().all(takes_spam), "spam needs an honest resident");
+        if let Some(Wide { witnesses, cpu_percent, calm_ms, death_ms, talk }) = &self.wide {
+            let are_residents = witnesses.iter().all(|&it| it < self.residents);
+            ensure!(are_residents && !witnesses.is_empty(), "a wide storm needs witnesses");
+            let times = [self.heal_ms.unwrap_or(0), *calm_ms, *death_ms, self.duration_ms];
+            ensure!(times.is_sorted_by(|a, b| a < b), "a wide storm's times are out of order");
+            ensure!(
+                *cpu_percent > 0 && self.faults.is_empty(),
+                "a wide storm's witnesses must run"
+            );
+            let arrives = |it: &Remark| self.arrivals.iter().any(|new| new.server == it.server);
+            ensure!(talk.iter().all(arrives), "only newcomers talk");
+        }
         ensure!(self.servers.iter().all(|it| it.machine < self.machines), "too few `machines`");
         let mut has_resident = vec![false; self.machines];
         self.servers[..self.residents].iter().for_each(|it| has_resident[it.machine] = true);
         ensure!(!has_resident.contains(&false), "every machine needs a resident");
         Ok(())
+    }
+
+    pub fn talk(&self) -> &[Remark] {
+        self.wide.as_ref().map_or(&[], |it| &it.talk)
     }
 
     /// Machines are dealt to the sites in contiguous blocks.

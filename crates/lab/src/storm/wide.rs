@@ -1,0 +1,90 @@
+//! The schedule of a wide storm: many servers in a small room, who all name the same witnesses.
+
+use std::ops::Range;
+
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use super::harborline::Hardship;
+use super::schedule::Schedule;
+
+/// The one fault of a wide storm is the death of its lead.
+pub const WITHOUT: [Hardship; 4] =
+    [Hardship::Liars, Hardship::Faults, Hardship::Cut, Hardship::SlowDisks];
+pub const SECONDS: u64 = 100;
+pub const ROOM_SCALE: f64 = 0.01;
+pub const SPAMMERS: u16 = 10;
+
+/// These four are percentages of the duration.
+const HEAL: u64 = 15;
+const LAST_ARRIVAL: u64 = 20;
+const CALM: u64 = 35;
+const DEATH: u64 = 60;
+const MESSAGES_PER_SECOND: u64 = 2;
+/// The type of a message is this and its place in [`Wide::talk`].
+const TALK: &str = "org.example.talk.";
+
+/// What a wide storm adds to a schedule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wide {
+    /// Those that all newcomers name.
+    pub witnesses: Vec<usize>,
+    /// The part of one core that each of them may use.
+    pub cpu_percent: u16,
+    /// From now on nobody arrives, and the heal is over.
+    pub calm_ms: u64,
+    /// The witness that asks most questions is killed now, and stays dead to the storm's end.
+    pub death_ms: u64,
+    pub talk: Vec<Remark>,
+}
+
+/// A member's user sends a message.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Remark {
+    pub at_ms: u64,
+    pub server: usize,
+}
+
+impl Wide {
+    /// The parts of the storm that are reported apart.
+    pub fn stretches(&self, schedule: &Schedule) -> [(&'static str, Range<u64>); 3] {
+        [
+            ("heal", schedule.heal_ms.unwrap_or(0)..self.calm_ms),
+            ("calm", self.calm_ms..self.death_ms),
+            ("after_death", self.death_ms..schedule.duration_ms),
+        ]
+    }
+}
+
+/// Moves the arrivals and the heal to the storm's beginning, and lets the members talk afterwards.
+pub fn widen(schedule: &mut Schedule, cpu_percent: u16, seed: u64) {
+    let (duration_ms, newcomers) = (schedule.duration_ms, schedule.arrivals.len() as u64);
+    let at = |percent| duration_ms * percent / 100;
+    schedule.heal_ms = schedule.heal_ms.map(|_| at(HEAL));
+    for (arrival, number) in schedule.arrivals.iter_mut().zip(0..) {
+        arrival.at_ms = at(LAST_ARRIVAL) * number / newcomers;
+    }
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let times = (at(CALM)..duration_ms).step_by((1000 / MESSAGES_PER_SECOND) as usize);
+    let remark =
+        |at_ms| Some(Remark { at_ms, server: schedule.arrivals.choose(&mut random)?.server });
+    let talk = times.filter_map(remark).collect();
+    let witnesses = schedule.arrivals.first().map(|it| it.witnesses.clone()).unwrap_or_default();
+    schedule.wide =
+        Some(Wide { witnesses, cpu_percent, calm_ms: at(CALM), death_ms: at(DEATH), talk });
+}
+
+pub fn type_of_remark(number: usize) -> String {
+    format!("{TALK}{number}")
+}
+
+/// Notes when a remark was first seen, if the event is one.
+pub fn note_remark(times_ms: &mut [Option<u32>], event_type: &str, seen_ms: Option<u32>) {
+    let number = event_type.strip_prefix(TALK).and_then(|it| it.parse::<usize>().ok());
+    if let Some(time) = number.and_then(|it| times_ms.get_mut(it)) {
+        *time = time.or(seen_ms);
+    }
+}
