@@ -88,7 +88,9 @@ impl Driver<'_> {
             "via": self.cast.names(&arrival.contacts),
             "until": if is_honest { self.goals.of(number) } else { Stage::Verified },
         });
-        let is_hopeless = schedule.honest_in_reach(arrival, &arrival.contacts).is_empty();
+        // In a wide storm everybody must get in, since anybody may have to talk.
+        let is_hopeless = schedule.wide.is_none()
+            && schedule.honest_in_reach(arrival, &arrival.contacts).is_empty();
         let mut join = Join { arrival: number, ..Join::default() };
         sleep_until(self.clock.at(arrival.at_ms)).await;
         let (verified, mut is_verified) = watch::channel(false);

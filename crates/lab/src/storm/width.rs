@@ -29,8 +29,9 @@ const OWN: [&str; 11] = [
 ];
 /// The routes that only a join or a send uses.
 const CAUSED: [&str; 6] = ["join", "signers", "deliver", "sent", "/_roomstate/v1/copies", "offer"];
-/// Parts of further such routes. Only joins and sends change the records that replicas copy.
-const CAUSED_PARTS: [&str; 2] = ["/make_join/", "/records/"];
+/// Parts of further such routes. Only newcomers bring keys, and only joins and sends change the
+/// records that replicas copy.
+const CAUSED_PARTS: [&str; 3] = ["/make_join/", "/key/v2/", "/v1/records/"];
 /// What feeders and members ask witnesses, in this and in earlier versions.
 const QUESTIONS: [&str; 5] = ["marks", "statement", "ancestry", "shown", "kicks"];
 /// A route with a lower rate at all servers together is not printed.
