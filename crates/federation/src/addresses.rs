@@ -1,7 +1,7 @@
 //! Which address answers for a request, and how much of a listener each address may hold.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -17,6 +17,16 @@ const CROWDED_DIVISOR: usize = 32;
 /// request's extensions. It is `None` behind a proxy that does not name its client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientAddress(pub Option<IpAddr>);
+
+/// An address, or the IPv4 address that it stands for: in a socket for both families, or behind NAT64 (RFC 6052).
+pub(crate) fn canonical(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V6(v6) if matches!(v6.segments(), [0x64, 0xff9b, 0, 0, 0, 0, _, _]) => {
+            Ipv4Addr::from_bits(v6.to_bits() as u32).into()
+        }
+        _ => address.to_canonical(),
+    }
+}
 
 /// The address that answers for a request.
 pub(crate) fn sender_address(extensions: &Extensions) -> Option<IpAddr> {
@@ -57,7 +67,7 @@ impl Proxies {
 
     /// The address that answers for a connection.
     pub(crate) fn owner(&self, address: IpAddr) -> ClientAddress {
-        ClientAddress(match address.to_canonical() {
+        ClientAddress(match canonical(address) {
             address if self.0.iter().any(|network| network.contains(&address)) => None,
             // One machine has a whole /64.
             IpAddr::V6(address) => Some(Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into()),
@@ -163,6 +173,7 @@ mod tests {
         let table = [
             ("8.8.8.8", "1.1.1.1", Some("8.8.8.8")),
             ("::ffff:8.8.8.8", "", Some("8.8.8.8")),
+            ("64:ff9b::102:304", "", Some("1.2.3.4")),
             ("2a00:1:2:3::9", "", Some("2a00:1:2:3::")),
             ("127.0.0.2", "1.1.1.1", Some("127.0.0.2")),
             ("10.2.0.1", "", Some("10.2.0.1")),

@@ -25,7 +25,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
@@ -33,7 +33,7 @@ use crate::activity::{Activity, Handling, LastUse, WatchedStream};
 use crate::addresses::{Quota, Share};
 use crate::pacing::{PacedExecutor, Pacer};
 use crate::unwritten::Unwritten;
-use crate::{ClientAddress, Identity, MatrixError, Proxies, descriptors};
+use crate::{ClientAddress, Identity, MatrixError, Proxies, descriptors, quic};
 
 /// Connections that the kernel holds for us during a burst.
 const BACKLOG: u32 = 4096;
@@ -150,9 +150,10 @@ impl Listener {
         let places = Arc::new(Semaphore::new(connections));
         let shared = Arc::new(Shared {
             router: router.with_state(()),
-            tls: self.tls.map(|identity| TlsAcceptor::from(identity.0)),
+            tls: self.tls,
             tcp_connections: Quota::new(connections, connections_per_address),
             quic_connections: Quota::new(connections, connections_per_address),
+            quic_arrivals: quic::Arrivals::new(),
             handlers: Quota::new(MAX_HANDLERS, self.limits.requests_per_address),
             bodies: Quota::new(MAX_BODY_BYTES, MAX_BODY_BYTES_PER_ADDRESS),
             answers: Quota::new(MAX_ANSWER_BYTES, MAX_ANSWER_BYTES_PER_ADDRESS),
@@ -268,10 +269,11 @@ fn counted(response: Response, answers: &Quota, address: ClientAddress) -> Respo
 /// What all connections of one listener have in common.
 struct Shared {
     router: Router,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Identity>,
     limits: Limits,
     tcp_connections: Quota,
     quic_connections: Quota,
+    quic_arrivals: quic::Arrivals,
     handlers: Quota,
     bodies: Quota,
     answers: Quota,
@@ -316,6 +318,7 @@ impl Shared {
                         caller.refuse();
                         continue;
                     };
+                    self.quic_arrivals.note(&caller);
                     let uncounted = usize::from(!caller.remote_address_validated());
                     let shared = self.clone();
                     tokio::spawn(async move {
@@ -363,7 +366,17 @@ impl Shared {
         let Some(tls) = &self.tls else {
             return self.serve_http(stream, remote, Carrier::TCP).await;
         };
-        if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
+        let handshake = async {
+            let start = LazyConfigAcceptor::new(Default::default(), stream).await.ok()?;
+            // The caller hangs up once QUIC is done, unless our answers there do not reach it.
+            if self.quic_arrivals.has_rival_of(&start.client_hello())
+                && let Ok(Ok(0) | Err(_)) = timeout(quic::HEAD_START, start.io.peek(&mut [0])).await
+            {
+                return None;
+            }
+            start.into_stream(tls.0.clone()).await.ok()
+        };
+        if let Ok(Some(stream)) = timeout(self.limits.header_timeout, handshake).await {
             self.serve_http(stream, remote, Carrier::TCP).await;
         }
     }
@@ -508,7 +521,7 @@ mod tests {
 
         let caller =
             crate::quic::Caller::new(crate::tls::client_config(true, None).unwrap()).unwrap();
-        let quic = caller.call(address, "127.0.0.1").await.unwrap();
+        let quic = caller.call(address, "127.0.0.1", crate::quic::Attempt::new()).await.unwrap();
         let (output, input) = quic.open_bi().await.unwrap();
         let stream = TokioIo::new(tokio::io::join(input, output));
         let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);

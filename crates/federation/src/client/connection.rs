@@ -1,15 +1,19 @@
 //! One connection: TCP, TLS and the HTTP version that the remote server chose, or else QUIC.
 
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper::header;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use super::dial::{Dialer, Proxy};
@@ -21,10 +25,6 @@ use crate::{HostPort, quic, tls};
 /// too, the connection is dropped, so that no request waits behind TCP's own long back-off.
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(7);
-/// TLS begins a round trip after TCP does, which is when QUIC is done. So unless QUIC is this late,
-/// the remote server is spared a second handshake, at any distance. A busy remote server is late
-/// too, and would be sunk by two handshakes for each caller.
-const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 /// HTTP/2's windows, which are enough to fill 200 Mbit/s at a round trip of 230 ms, with several
 /// streams.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -49,8 +49,7 @@ impl Endpoint {
 
 pub(super) struct Connector {
     pub dialer: Dialer,
-    any_version: TlsConnector,
-    http1_only: TlsConnector,
+    tls: TlsConnector,
     quic: Option<quic::Caller>,
 }
 
@@ -63,11 +62,6 @@ impl Connector {
         });
         let config = tls::client_config(settings.accept_self_signed, settings.ca_file.as_deref())
             .map_err(|error| unusable(&error))?;
-        let offering = |protocols: &[&[u8]]| {
-            let mut config = config.clone();
-            config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
-            TlsConnector::from(Arc::new(config))
-        };
         let allow_private_addresses = settings.allow_private_addresses;
         let quic = (settings.quic && proxy.is_none()).then(|| quic::Caller::new(config.clone()));
         Ok(Self {
@@ -77,8 +71,7 @@ impl Connector {
                 proxy: proxy.transpose()?,
                 dns: Dns::default(),
             },
-            any_version: offering(&[tls::HTTP2, tls::HTTP1]),
-            http1_only: offering(&[tls::HTTP1]),
+            tls: TlsConnector::from(Arc::new(config)),
         })
     }
 
@@ -88,43 +81,62 @@ impl Connector {
         endpoint: &Endpoint,
         lane: Option<Lane>,
     ) -> Result<Connection, ClientError> {
-        if lane != Some(Lane::Join) || self.quic.is_none() {
-            return self.connect_tcp(endpoint, lane).await;
+        let addresses = self.dialer.addresses(&endpoint.host, endpoint.port).await?;
+        // In the other lanes, the pool makes further attempts.
+        let is_join = lane == Some(Lane::Join);
+        let dialling = self.dialer.dial(&addresses, is_join);
+        let Some((caller, &address)) =
+            self.quic.as_ref().filter(|_| is_join).zip(addresses.first())
+        else {
+            return self.secure(endpoint, dialling.await?, lane, None).await;
+        };
+        let (name, attempt) = (HostPort::parse(&endpoint.authority), quic::Attempt::new());
+        let host = name.ok_or(ClientError::BadName)?.bare_host();
+        let connected = |connection| Connection {
+            sender: Sender::Quic(connection),
+            authority: endpoint.authority.clone(),
+            address: address.ip(),
+        };
+        let calling = caller.call(address, host, attempt).map(|it| it.ok().map(connected));
+        let mut over_quic = pin!(calling.fuse());
+        // This spares a popular server a TCP connection for each of its regular callers.
+        if caller.has_answered(address) {
+            match timeout(quic::HEAD_START, &mut over_quic).await {
+                Ok(Some(connection)) => return Ok(connection),
+                _ => caller.note_silence(address),
+            }
         }
         let over_tcp = async {
-            tokio::time::sleep(QUIC_HEAD_START).await;
-            self.connect_tcp(endpoint, lane).await
+            let secured = self.secure(endpoint, dialling.await?, lane, Some(attempt)).await;
+            // A server that has too many TCP connections of ours closes this one, and may still answer over QUIC.
+            if secured.is_err() {
+                tokio::time::sleep(quic::HEAD_START).await;
+            }
+            secured
         };
         // UDP may be blocked, or the remote server have no QUIC, so only TCP's failure counts.
         tokio::select! {
             biased;
-            Some(connection) = self.connect_quic(endpoint) => Ok(connection),
+            Some(connection) = over_quic => Ok(connection),
             connected = over_tcp => connected,
         }
     }
 
-    async fn connect_quic(&self, endpoint: &Endpoint) -> Option<Connection> {
-        let (caller, name) = (self.quic.as_ref()?, HostPort::parse(&endpoint.authority)?);
-        let address = *self.dialer.addresses(&endpoint.host, endpoint.port).await.ok()?.first()?;
-        let sender = Sender::Quic(caller.call(address, name.bare_host()).await.ok()?);
-        Some(Connection { sender, authority: endpoint.authority.clone(), address: address.ip() })
-    }
-
-    /// Connects over TCP, in two round trips: the first request leaves with the end of the TLS
-    /// handshake.
-    async fn connect_tcp(
+    /// Makes a connection of a TCP stream, in one more round trip: the first request leaves with the end of the TLS
+    /// handshake. That names any `rival` over QUIC.
+    async fn secure(
         &self,
         endpoint: &Endpoint,
+        (stream, address): (TcpStream, IpAddr),
         lane: Option<Lane>,
+        rival: Option<quic::Attempt>,
     ) -> Result<Connection, ClientError> {
         let name = HostPort::parse(&endpoint.authority)
             .and_then(|name| name.bare_host().to_owned().try_into().ok())
             .ok_or(ClientError::BadName)?;
-        // In the other lanes, the pool makes further attempts.
-        let redials = lane == Some(Lane::Join);
-        let (stream, address) = self.dialer.dial(&endpoint.host, endpoint.port, redials).await?;
-        let tls = if lane.is_some() { &self.any_version } else { &self.http1_only };
-        let stream = tls.connect(name, stream).await?;
+        let versions = lane.map(|_| tls::HTTP2).into_iter().chain([tls::HTTP1]).map(<[u8]>::to_vec);
+        let protocols = versions.chain(rival.map(quic::Attempt::name)).collect();
+        let stream = self.tls.with_alpn(protocols).connect(name, stream).await?;
         let sender = if stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2) {
             let (sender, driver) = http2::Builder::new(TokioExecutor::new())
                 .timer(TokioTimer::new())

@@ -1,7 +1,7 @@
 //! The one place that chooses outbound addresses and opens TCP connections, so the one place that
 //! has to refuse private addresses and obey the proxy.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use base64::Engine;
@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ClientError;
 use super::dns::Dns;
+use crate::addresses::canonical;
 
 const MAX_ADDRESSES: usize = 4;
 /// The head start of each address over the next one (RFC 8305).
@@ -35,44 +36,43 @@ impl Dialer {
     /// nothing to a busy server's work, since its kernel answers the first attempt.
     pub async fn dial(
         &self,
-        host: &str,
-        port: u16,
+        addresses: &[SocketAddr],
         redials: bool,
     ) -> Result<(TcpStream, IpAddr), ClientError> {
-        let mut attempts: FuturesUnordered<_> = self
-            .addresses(host, port)
-            .await?
-            .into_iter()
-            .zip(0..)
-            .map(|(address, rank)| self.dial_address(address, HEAD_START * rank, redials))
-            .collect();
-        let mut failure = ClientError::PrivateAddress;
-        while let Some(attempt) = attempts.next().await {
-            match attempt {
-                Ok(dialled) => return Ok(dialled),
-                Err(error) => failure = error,
+        let (mut untried, mut attempts) = (addresses.iter(), FuturesUnordered::new());
+        loop {
+            attempts.extend(untried.next().map(|it| self.dial_address(*it, redials)));
+            let outcome = match untried.len() {
+                0 => Ok(attempts.next().await),
+                _ => timeout(HEAD_START, attempts.next()).await,
+            };
+            match outcome {
+                Ok(Some(Err(_))) if untried.len() + attempts.len() > 0 => {}
+                Ok(outcome) => return outcome.unwrap_or(Err(ClientError::PrivateAddress)),
+                Err(_) => {}
             }
         }
-        Err(failure)
     }
 
-    /// The first few of a host's addresses that we may connect to.
+    /// The first few of a host's addresses that we may connect to. Those to which this machine has no route come last.
     pub async fn addresses(&self, host: &str, port: u16) -> std::io::Result<Vec<SocketAddr>> {
-        let allowed =
-            |address: &SocketAddr| self.allow_private_addresses || is_public(address.ip());
-        let found = self.dns.addresses(host).await?.into_iter().map(|ip| SocketAddr::new(ip, port));
-        Ok(found.filter(allowed).take(MAX_ADDRESSES).collect())
+        let found = self.dns.addresses(host).await?.into_iter();
+        let allowed = found.filter(|it| self.allow_private_addresses || is_public(*it));
+        let mut addresses =
+            Vec::from_iter(allowed.map(|ip| SocketAddr::new(ip, port)).take(2 * MAX_ADDRESSES));
+        if self.proxy.is_none() && addresses.iter().any(|it| it.is_ipv4() != addresses[0].is_ipv4())
+        {
+            addresses.sort_by_cached_key(|it| !has_route(*it));
+        }
+        addresses.truncate(MAX_ADDRESSES);
+        Ok(addresses)
     }
 
     async fn dial_address(
         &self,
         address: SocketAddr,
-        delay: Duration,
         redials: bool,
     ) -> Result<(TcpStream, IpAddr), ClientError> {
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
         let connect = || async {
             match &self.proxy {
                 Some(proxy) => proxy.tunnel(address).await,
@@ -149,9 +149,16 @@ impl Proxy {
     }
 }
 
+/// Asks the kernel, which sends nothing for this.
+fn has_route(address: SocketAddr) -> bool {
+    let any: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    UdpSocket::bind((any, 0)).and_then(|it| it.connect(address)).is_ok()
+}
+
 /// Whether the address belongs to the open internet.
 fn is_public(address: IpAddr) -> bool {
-    match address.to_canonical() {
+    match canonical(address) {
         IpAddr::V4(v4) => {
             let special = matches!(
                 v4.octets(),
@@ -176,11 +183,18 @@ mod tests {
     fn private_addresses_are_told_from_public_ones() {
         let private = "127.0.0.1 10.1.2.3 172.16.0.1 192.168.1.1 169.254.169.254 100.64.0.1 \
             0.0.0.0 224.0.0.1 255.255.255.255 ::1 :: fe80::1 fd00::1 ::ffff:10.0.0.1 \
-            64:ff9b::a00:1 2002:a00:1::";
+            64:ff9b::a00:1 64:ff9b::7f00:1 64:ff9b:1::102:304 64:ff9b::1:102:304 2002:a00:1::";
         for address in private.split_whitespace() {
             assert!(!is_public(address.parse().unwrap()), "{address}");
         }
-        for address in ["1.2.3.4", "100.128.0.1", "172.32.0.1", "2a00::1", "::ffff:1.2.3.4"] {
+        for address in [
+            "1.2.3.4",
+            "100.128.0.1",
+            "172.32.0.1",
+            "2a00::1",
+            "::ffff:1.2.3.4",
+            "64:ff9b::102:304",
+        ] {
             assert!(is_public(address.parse().unwrap()), "{address}");
         }
     }

@@ -25,7 +25,8 @@ fn clients(quic: bool) -> usize {
 }
 
 /// A port that passes all that it gets on to `server`, from the flood's address. It serves one client.
-async fn detour(server: SocketAddr) -> SocketAddr {
+/// For `quic`, TCP gets no answer, so that it cannot win the race.
+async fn detour(server: SocketAddr, quic: bool) -> SocketAddr {
     let (tcp, udp) = loop {
         let tcp = TcpListener::bind("127.0.0.1:0").await.unwrap();
         if let Ok(udp) = UdpSocket::bind(tcp.local_addr().unwrap()).await {
@@ -34,6 +35,9 @@ async fn detour(server: SocketAddr) -> SocketAddr {
     };
     let (address, from) = (tcp.local_addr().unwrap(), SocketAddr::from((FLOOD_ADDRESS, 0)));
     tokio::spawn(async move {
+        if quic {
+            return std::future::pending().await;
+        }
         while let Ok((mut near, _)) = tcp.accept().await {
             let socket = TcpSocket::new_v4().unwrap();
             socket.bind(from).unwrap();
@@ -64,7 +68,7 @@ async fn flood(server: SocketAddr, path: String, quic: bool, refusals: Arc<Atomi
         ClientSettings { accept_self_signed, allow_private_addresses, quic, ..Default::default() };
     let client = Client::new(SigningKey::from_seed("a.invalid", "a", [1; 32]), &settings).unwrap();
     let (name, lane) =
-        (detour(server).await.to_string(), if quic { Lane::Join } else { Lane::Bulk });
+        (detour(server, quic).await.to_string(), if quic { Lane::Join } else { Lane::Bulk });
     let keep_asking = async |number: usize| {
         let count = if number == 0 { 1300 } else { 1 };
         let heads = Vec::from_iter((0..count).map(|_| EventId::from_bytes(rand::random())));
