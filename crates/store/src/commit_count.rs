@@ -24,7 +24,10 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
 
 use crate::event_sum::EventSum;
 use crate::files::{is_bad_sector, private_file, remove_if_there, sync_folder_of, unless_gone};
@@ -34,6 +37,8 @@ pub(crate) const EXTENSION: &str = "count";
 const COPY_BYTES: usize = 12;
 /// Not zero, so that a file of zeros has a wrong checksum.
 const CHECKSUM_SEED: u32 = u32::from_le_bytes(*b"cnt1");
+/// Starting a thread takes a tenth of this.
+const WORTH_A_THREAD: Duration = Duration::from_micros(500);
 
 #[derive(Debug)]
 pub(crate) struct CommitCount {
@@ -41,6 +46,8 @@ pub(crate) struct CommitCount {
     /// `None` if the file was missing, or has no intact copy.
     recorded: Option<u64>,
     is_synced: bool,
+    /// Whether the last sync was [worth a thread](WORTH_A_THREAD).
+    is_slow: bool,
     note: Option<Box<Self>>,
 }
 
@@ -70,7 +77,7 @@ impl CommitCount {
         }
         let intact = |copy| checksum::unwrap(CHECKSUM_SEED, copy).ok()?.try_into().ok();
         let recorded = bytes.chunks(COPY_BYTES).filter_map(intact).map(u64::from_le_bytes).max();
-        Ok(Self { file, recorded, is_synced, note: None })
+        Ok(Self { file, recorded, is_synced, is_slow: false, note: None })
     }
 
     /// Like [`open`](Self::open), with the note that the folder has for this database.
@@ -139,16 +146,38 @@ impl CommitCount {
             let fields = [&commits.to_le_bytes()[..], &count.to_le_bytes(), &sum.to_le_bytes()];
             bytes.extend(checksum::wrap(CHECKSUM_SEED, &fields.concat()));
         }
-        #[cfg(unix)]
-        std::os::unix::fs::FileExt::write_all_at(&self.file, &bytes, 0)?;
-        #[cfg(not(unix))]
-        io::Seek::rewind(&mut self.file)
-            .and_then(|()| io::Write::write_all(&mut self.file, &bytes))?;
-        if self.is_synced {
-            self.file.sync_data()?;
-        }
+        self.overwrite(&bytes)?;
+        self.note.iter_mut().try_for_each(|note| note.overwrite(&bytes))?;
+        self.sync_with_note()?;
         self.recorded = Some(commits);
-        self.note.iter_mut().try_for_each(|note| note.write_with(commits, events))
+        self.note.iter_mut().for_each(|note| note.recorded = Some(commits));
+        Ok(())
+    }
+
+    fn overwrite(&mut self, bytes: &[u8]) -> io::Result<()> {
+        #[cfg(unix)]
+        return std::os::unix::fs::FileExt::write_all_at(&self.file, bytes, 0);
+        #[cfg(not(unix))]
+        io::Seek::rewind(&mut self.file).and_then(|()| io::Write::write_all(&mut self.file, bytes))
+    }
+
+    /// Both follow the database's own sync, and neither needs the other. So a slow disk gets them side by side.
+    fn sync_with_note(&mut self) -> io::Result<()> {
+        let note = self.note.as_deref().filter(|it| it.is_synced);
+        let sync_note = || note.map_or(Ok(()), |it| it.file.sync_data());
+        self.is_slow = thread::scope(|scope| {
+            // Without a thread to spare, they are synced in turn.
+            let spawn = || thread::Builder::new().spawn_scoped(scope, sync_note).ok();
+            let beside = (self.is_slow && note.is_some()).then(spawn).flatten();
+            let began = Instant::now();
+            if self.is_synced {
+                self.file.sync_data()?;
+            }
+            let is_slow = began.elapsed() > WORTH_A_THREAD;
+            let join = |it: ScopedJoinHandle<_>| it.join().unwrap_or_else(|it| resume_unwind(it));
+            beside.map_or_else(sync_note, join).map(|()| is_slow)
+        })?;
+        Ok(())
     }
 }
 
@@ -166,9 +195,12 @@ mod tests {
         let mut count = CommitCount::open(&folder.path().join("room.db")).unwrap();
         let file = File::options().write(true).open("/dev/null").unwrap();
         count.note =
-            Some(Box::new(CommitCount { file, recorded: None, is_synced: true, note: None }));
-        assert!(count.write(2).is_err());
-        assert!(!count.is_older_than_noted(1));
+            Some(Box::new(CommitCount { file, recorded: None, is_synced: true, is_slow: false, note: None }));
+        for is_slow in [false, true] {
+            count.is_slow = is_slow;
+            assert!(count.write(2).is_err());
+            assert!(!count.is_older_than_noted(1));
+        }
     }
 
     #[test]

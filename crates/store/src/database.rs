@@ -1,6 +1,7 @@
 //! One SQLite file: a log of numbered records, and tables of keys and values.
 
 use std::io;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::{Range, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use crate::commit_count::CommitCount;
 use crate::event_sum::EventSum;
 use crate::files::{close_to_others, lacks_descriptors, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
+use crate::group_commit::{GroupCommit, Keys, Syncs};
 use crate::record_counts::{self, RecordCounts};
 use crate::syncing::{Syncing, Unsynced};
 use crate::tables::{TALLY, Table};
@@ -75,6 +77,8 @@ pub struct Database {
     syncing: Syncing,
     /// The file's path, while SQLite [leaves the syncing to us](Self::defer_syncs).
     deferred: Option<PathBuf>,
+    /// Whether many threads [share](Self::share_syncs) this database.
+    group: Option<GroupCommit>,
     unchecked: Option<Unchecked>,
     /// SQLite's `wal_autocheckpoint`, if it has been set.
     journal_pages: Option<u64>,
@@ -182,6 +186,7 @@ impl Database {
             counts,
             syncing: Syncing::default(),
             deferred: None,
+            group: None,
             unchecked: None,
             journal_pages: None,
             needs_scrub: false,
@@ -327,6 +332,22 @@ impl Database {
         self.connection.execute_batch("PRAGMA synchronous = NORMAL").map_err(to_io)
     }
 
+    /// The same, for a database whose commits the threads that wait for them [sync together](crate::group_commit).
+    pub(crate) fn share_syncs(&mut self) -> io::Result<Arc<Syncs>> {
+        self.defer_syncs()?;
+        Ok(self.group.insert(GroupCommit::after(self.counts.commits)).syncs())
+    }
+
+    /// Whether a row has been written since this was last asked, or an uncommitted one read.
+    pub(crate) fn take_need_of_commit(&mut self) -> bool {
+        self.group.as_mut().is_none_or(GroupCommit::take_need)
+    }
+
+    fn before_read(&mut self, table: &str, keys: Keys) -> io::Result<()> {
+        let waited = self.group.as_mut().map_or(Ok(()), |it| it.before_read(table, keys));
+        waited.map_err(|error| self.fail(error))
+    }
+
     /// Ends the transaction. Any thread can then make it durable, while the next one is written.
     pub fn write_commit(&mut self) -> io::Result<Unsynced> {
         let journal = self.deferred.as_ref().map(|it| self.syncing.open_journal(it)).transpose();
@@ -342,7 +363,9 @@ impl Database {
             self.begin().and_then(|()| self.end_transaction())?;
         }
         let commit = self.syncing.up_to(self.counts.commits, journal.unwrap_or_default());
-        Ok(commit.with_events(self.events.filter(|_| self.are_events_noted)))
+        let commit = commit.with_events(self.events.filter(|_| self.are_events_noted));
+        self.group.iter_mut().for_each(|it| it.note_commit(&commit));
+        Ok(commit)
     }
 
     fn end_transaction(&mut self) -> io::Result<()> {
@@ -493,24 +516,30 @@ impl Database {
         let old = self.stored(table, key)?.unwrap_or_default();
         let new = checksum::wrap(place_of_row(table, key), value);
         self.counts.replace_row(&old, &new);
+        self.group.iter_mut().for_each(|it| it.note_write(table, key));
         self.write(PUT, (table, key, new)).map(drop)
     }
 
     pub(crate) fn get_named(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.before_read(table, (Included(key), Included(key)))?;
         let Some(stored) = self.stored(table, key)? else { return Ok(None) };
         let value = checksum::unwrap(place_of_row(table, key), &stored);
         Ok(Some(value.map_err(|error| self.fail(error))?.to_vec()))
     }
 
     pub(crate) fn delete_named(&mut self, table: &str, key: &[u8]) -> io::Result<()> {
-        let Some(old) = self.stored(table, key)? else { return Ok(()) };
+        let Some(old) = self.stored(table, key)? else {
+            return self.before_read(table, (Included(key), Included(key)));
+        };
         self.counts.replace_row(&old, &[]);
+        self.group.iter_mut().for_each(|it| it.note_write(table, key));
         self.write("DELETE FROM blobs WHERE shelf = ? AND name = ?", (table, key)).map(drop)
     }
 
     /// Visits the key and value of every row of a table, in the order of their keys.
     pub fn each(&mut self, table: Table, mut visit: impl FnMut(&[u8], &[u8])) -> io::Result<()> {
         let table = table.name();
+        self.before_read(table, (Unbounded, Unbounded))?;
         self.query("SELECT name, value FROM blobs WHERE shelf = ? ORDER BY name", [table], |row| {
             let key = blob(row, 0)?;
             visit(key, checksum::unwrap(place_of_row(table, key), blob(row, 1)?)?);
@@ -526,6 +555,7 @@ impl Database {
         mut visit: impl FnMut(&[u8], &[u8]),
     ) -> io::Result<()> {
         let table = table.name();
+        self.before_read(table, (Included(keys.start), Excluded(keys.end)))?;
         let sql = "SELECT name, value FROM blobs WHERE shelf = ? AND name >= ? AND name < ? ORDER BY name";
         self.query(sql, (table, keys.start, keys.end), |row| {
             let key = blob(row, 0)?;
@@ -680,7 +710,7 @@ impl Database {
     }
 
     /// Returns the first failure. Later ones may only follow from it, and then prove no damage.
-    fn fail(&mut self, error: io::Error) -> io::Error {
+    pub(crate) fn fail(&mut self, error: io::Error) -> io::Error {
         if let Some(first) = &self.failure {
             return copy_of(first);
         }

@@ -22,6 +22,7 @@ mod files;
 mod folder;
 mod format;
 mod frozen;
+mod group_commit;
 pub mod import;
 mod journal;
 mod lock;

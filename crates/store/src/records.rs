@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::group_commit::Syncs;
 use crate::lock::Lock;
 use crate::{Database, Table};
 
@@ -17,6 +18,7 @@ type TableAndKey = (Table, Vec<u8>);
 struct Pending {
     rows: BTreeMap<TableAndKey, (u64, Option<Vec<u8>>)>,
     newest: u64,
+    written: u64,
     saved: u64,
     required: u64,
 }
@@ -27,6 +29,7 @@ pub struct Records(Arc<Shared>);
 
 struct Shared {
     database: Mutex<Database>,
+    syncs: Arc<Syncs>,
     /// What the next transaction writes first. The network's threads must not wait for an fsync.
     pending: Mutex<Pending>,
     rows_to_copy: watch::Sender<()>,
@@ -37,48 +40,71 @@ struct Shared {
 
 impl Records {
     pub(crate) fn new(
-        database: Database,
+        mut database: Database,
         lock: Lock,
         on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
-    ) -> Self {
+    ) -> io::Result<Self> {
+        let syncs = database.share_syncs()?;
         let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
         let (pending, rows_to_copy) = Default::default();
-        Self(Arc::new(Shared { database, pending, rows_to_copy, on_failure, _lock: lock }))
+        let shared = Shared { database, syncs, pending, rows_to_copy, on_failure, _lock: lock };
+        Ok(Self(Arc::new(shared)))
     }
 
-    /// Reads and writes in one transaction, which is durable once this returns. It blocks.
+    /// Reads and writes in one transaction. All that it has read or written is durable once this returns.
+    /// It blocks, but waits for the disk only if it writes, or reads a row that is not durable yet.
     ///
     /// After an error the server has to stop. If it was damage, the next start repairs it.
     pub fn transact<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
-        let (mut database, newest) = self.begin()?;
-        let value = work(&mut database).inspect_err(|error| (self.0.on_failure)(error))?;
-        self.commit(&mut database, newest).map(|()| value)
+        self.run(work, false)
     }
 
-    /// Writes the rows that were put soon, and returns the newest one's number too.
-    fn begin(&self) -> io::Result<(MutexGuard<'_, Database>, u64)> {
-        let mut database = self.0.database.lock();
-        let (rows, newest) = {
-            let pending = self.0.pending.lock();
-            (pending.rows.clone(), pending.newest)
+    /// Makes all rows durable that have been [put soon](Self::put_soon). It blocks.
+    pub fn flush(&self) -> io::Result<()> {
+        self.run(|_| Ok(()), true)
+    }
+
+    fn run<T>(
+        &self,
+        work: impl FnOnce(&mut Database) -> io::Result<T>,
+        is_flush: bool,
+    ) -> io::Result<T> {
+        let run = || {
+            let mut database = self.0.database.lock();
+            let newest = self.write_pending(&mut database)?;
+            let value = work(&mut database)?;
+            let is_needed = database.take_need_of_commit() || is_flush;
+            if !is_needed && !database.needs_commit() {
+                return Ok(value);
+            }
+            let commit = database.write_commit()?.number();
+            let has_rows_to_copy = std::mem::take(&mut database.has_rows_to_copy);
+            drop(database);
+            if is_needed {
+                let synced = self.0.syncs.until_durable(commit);
+                synced.map_err(|error| self.0.database.lock().fail(error))?;
+                self.0.pending.lock().note_saved(newest);
+            }
+            self.0.rows_to_copy.send_if_modified(|()| has_rows_to_copy);
+            Ok(value)
         };
-        rows.iter()
-            .try_for_each(|((table, key), (_, value))| match value {
-                Some(value) => database.put(*table, key, value),
-                None => database.delete(*table, key),
-            })
-            .inspect_err(|error| (self.0.on_failure)(error))?;
-        Ok((database, newest))
+        run().inspect_err(|error| (self.0.on_failure)(error))
     }
 
-    fn commit(&self, database: &mut Database, newest: u64) -> io::Result<()> {
-        database.commit().inspect_err(|error| (self.0.on_failure)(error))?;
-        let mut pending = self.0.pending.lock();
-        pending.rows.retain(|_, (number, _)| *number > newest);
-        pending.saved = newest;
-        drop(pending);
-        self.0.rows_to_copy.send_if_modified(|()| std::mem::take(&mut database.has_rows_to_copy));
-        Ok(())
+    /// Writes the rows that were put soon, and returns the newest one's number.
+    fn write_pending(&self, database: &mut Database) -> io::Result<u64> {
+        let (rows, newest) = {
+            let pending = &mut *self.0.pending.lock();
+            let written = std::mem::replace(&mut pending.written, pending.newest);
+            let rows = pending.rows.iter().filter(|(_, (number, _))| *number > written);
+            (Vec::from_iter(rows.map(|(at, (_, value))| (at.clone(), value.clone()))), pending.newest)
+        };
+        rows.iter().try_for_each(|((table, key), value)| match value {
+            Some(value) => database.put(*table, key, value),
+            None => database.delete(*table, key),
+        })?;
+        database.take_need_of_commit();
+        Ok(newest)
     }
 
     /// Changes whenever one of our own [copied](crate::copied) rows has.
@@ -86,7 +112,8 @@ impl Records {
         self.0.rows_to_copy.subscribe()
     }
 
-    /// Writes a row that becomes durable with the next transaction, which also reports any error.
+    /// Sets a row that the next transaction writes, and reports any error for. It becomes durable with the next
+    /// that waits for the disk.
     pub fn put_soon(&self, table: Table, key: &[u8], value: &[u8]) {
         self.change_soon(table, key, Some(value));
     }
@@ -114,11 +141,16 @@ impl Records {
         let pending = self.0.pending.lock();
         let is_saved = pending.required <= pending.saved;
         drop(pending);
-        if is_saved { Ok(()) } else { self.transact(|_| Ok(())) }
+        if is_saved { Ok(()) } else { self.flush() }
     }
 }
 
 impl Pending {
+    fn note_saved(&mut self, newest: u64) {
+        self.rows.retain(|_, (number, _)| *number > newest);
+        self.saved = self.saved.max(newest);
+    }
+
     fn newest_under(&self, table: Table, prefix: &[u8]) -> Option<u64> {
         let rows = self.rows.range((table, prefix.to_vec())..);
         let rows = rows.take_while(|((it, key), _)| *it == table && key.starts_with(prefix));

@@ -102,7 +102,7 @@ impl Store {
             sync_folder_of(&folder.restored_marker())?;
         }
 
-        let records = Records::new(database, lock, on_failure);
+        let records = Records::new(database, lock, on_failure)?;
         let losses = Losses::load(records.clone())?;
         let room_files = RoomFiles::open(folder.clone(), records.clone(), losses.clone())?;
         Ok(Self { folder, records, losses, room_files })

@@ -16,7 +16,7 @@ use crate::event_sum::EventSum;
 use crate::files::journal_of;
 
 /// A commit that a power cut could still take back.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 #[must_use]
 pub struct Unsynced {
     progress: Arc<Mutex<Progress>>,
@@ -47,6 +47,11 @@ struct Progress {
 impl Unsynced {
     pub(crate) fn with_events(self, events: Option<EventSum>) -> Self {
         Self { events, ..self }
+    }
+
+    /// How many commits the database has with this one.
+    pub(crate) fn number(&self) -> u64 {
+        self.commits
     }
 
     /// Makes this commit and all earlier ones durable. It blocks, unless they are already.

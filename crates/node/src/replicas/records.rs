@@ -213,7 +213,7 @@ async fn borrow_pinned(
         Ok(())
     };
     errors::blocking_job(adopt).await?;
-    Ok(context.records.run(|_| Ok(())).await?)
+    Ok(context.records.try_flush().await?)
 }
 
 /// Returns the last server of a page that is full.
@@ -235,7 +235,7 @@ async fn take_keys(
         }
         tokio::task::coop::consume_budget().await;
     }
-    context.records.run(|_| Ok(())).await?;
+    context.records.try_flush().await?;
     Ok(last.filter(|_| is_full))
 }
 

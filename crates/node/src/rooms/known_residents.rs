@@ -96,7 +96,7 @@ pub(super) fn write(
     residents: &Residents,
 ) -> Result<(), JobError> {
     // A deletion ends the list, so its own count of changes begins anew. The folder's goes on.
-    let commits = context.records.transact(|it| Ok(it.commits()))?;
+    let commits = context.records.transact(|it| it.commit().map(|()| it.commits()))?;
     let version = if residents.is_known() { residents.version.max(commits) } else { 0 };
     let residents = &Residents { version, ..residents.clone() };
     let note = serde_json::to_vec(residents).map_err(JobError::internal)?;
