@@ -33,7 +33,10 @@ impl Records {
     /// The same, and says whether it has worked.
     pub(crate) async fn try_flush(&self) -> Result<(), JobError> {
         let records = self.0.clone();
-        blocking::spawn(move || records.flush()).await.map_err(JobError::unavailable)?.map_err(stopping)
+        blocking::spawn(move || records.flush())
+            .await
+            .map_err(JobError::unavailable)?
+            .map_err(stopping)
     }
 
     /// Gets the remains of replaced values off the disk, once no backup is reading the file.

@@ -194,8 +194,13 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut count = CommitCount::open(&folder.path().join("room.db")).unwrap();
         let file = File::options().write(true).open("/dev/null").unwrap();
-        count.note =
-            Some(Box::new(CommitCount { file, recorded: None, is_synced: true, is_slow: false, note: None }));
+        count.note = Some(Box::new(CommitCount {
+            file,
+            recorded: None,
+            is_synced: true,
+            is_slow: false,
+            note: None,
+        }));
         for is_slow in [false, true] {
             count.is_slow = is_slow;
             assert!(count.write(2).is_err());

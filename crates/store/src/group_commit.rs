@@ -115,3 +115,107 @@ impl Syncs {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::{Path, PathBuf};
+
+    use crate::commit_count::CommitCount;
+    use crate::{Store, Table};
+
+    const TABLE: Table = Table::undeclared("table");
+
+    fn open(folder: &Path) -> (Store, PathBuf) {
+        let store = Store::open(folder, None, |_| ()).unwrap();
+        let file = store.folder.server_file();
+        (store, file)
+    }
+
+    fn durable(file: &Path) -> u64 {
+        CommitCount::recorded_of(file).unwrap()
+    }
+
+    #[test]
+    fn a_transaction_waits_for_just_the_rows_that_it_has_seen() {
+        type Work = fn(&mut crate::Database) -> std::io::Result<()>;
+        // The row `b` has been put, and the row `d` deleted.
+        let cases: [(&str, Work, bool); 11] = [
+            ("get it", |it| it.get(TABLE, b"b").map(drop), true),
+            ("get another", |it| it.get(TABLE, b"a").map(drop), false),
+            ("miss the deleted", |it| it.get(TABLE, b"d").map(drop), true),
+            ("delete the deleted", |it| it.delete(TABLE, b"d"), true),
+            ("delete nothing", |it| it.delete(TABLE, b"a"), false),
+            ("all", |it| it.each(TABLE, |_, _| ()), true),
+            ("another table", |it| it.each(Table::undeclared("other"), |_, _| ()), false),
+            ("a range with it", |it| it.each_in(TABLE, &b"b"[..]..b"c", |_, _| ()), true),
+            ("a range up to it", |it| it.each_in(TABLE, &b"a"[..]..b"b", |_, _| ()), false),
+            ("a reversed range", |it| it.each_in(TABLE, &b"z"[..]..b"a", |_, _| ()), false),
+            ("write another", |it| it.put(TABLE, b"a", b""), true),
+        ];
+        for is_committed in [false, true] {
+            for (name, work, waits) in cases {
+                let folder = tempfile::tempdir().unwrap();
+                let (Store { records, .. }, file) = open(folder.path());
+                records.transact(|it| it.put(TABLE, b"d", b"")).unwrap();
+                let before = durable(&file);
+                records.put_soon(TABLE, b"b", b"");
+                records.change_soon(TABLE, b"d", None);
+                if is_committed {
+                    records.transact(|_| Ok(())).unwrap();
+                }
+                records.transact(work).unwrap();
+                assert_eq!(durable(&file) > before, waits, "{name}, {is_committed}");
+                records.flush().unwrap();
+                assert!(durable(&file) > before && !records.is_unsaved(TABLE, b""));
+            }
+        }
+    }
+
+    #[test]
+    fn no_thread_sees_or_reports_a_row_before_it_is_durable() {
+        let folder = tempfile::tempdir().unwrap();
+        let (Store { records, .. }, file) = open(folder.path());
+        // Each row holds the number of its own commit.
+        let write = |key: u8| {
+            let put = |it: &mut crate::Database| {
+                let commit = it.commits() + 1;
+                it.put(TABLE, &[key], &commit.to_le_bytes()).map(|()| commit)
+            };
+            assert!(records.transact(put).unwrap() <= durable(&file));
+        };
+        let read = |key: u8| {
+            let check = |it: &mut crate::Database| {
+                let row = it.get(TABLE, &[key])?;
+                let commit = row.map_or(0, |it| u64::from_le_bytes(it.try_into().unwrap()));
+                assert!(commit <= durable(&file));
+                Ok(())
+            };
+            records.transact(check).unwrap();
+        };
+        std::thread::scope(|scope| {
+            for key in 0..8 {
+                scope.spawn(move || (0..50).for_each(|_| write(key)));
+                scope.spawn(move || (0..200).for_each(|_| read(key)));
+            }
+        });
+    }
+
+    #[test]
+    fn one_sync_serves_all_commits_that_are_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("server.db");
+        let mut database = crate::Database::open(&file).unwrap();
+        database.count_commits_in(CommitCount::open(&file).unwrap()).unwrap();
+        let syncs = database.share_syncs().unwrap();
+        for key in 0..3 {
+            database
+                .put(TABLE, &[key], b"")
+                .and_then(|()| database.write_commit())
+                .map(drop)
+                .unwrap();
+        }
+        assert_eq!(durable(&file), 0);
+        syncs.until_durable(1).unwrap();
+        assert_eq!(durable(&file), 3);
+    }
+}

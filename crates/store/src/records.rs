@@ -97,7 +97,10 @@ impl Records {
             let pending = &mut *self.0.pending.lock();
             let written = std::mem::replace(&mut pending.written, pending.newest);
             let rows = pending.rows.iter().filter(|(_, (number, _))| *number > written);
-            (Vec::from_iter(rows.map(|(at, (_, value))| (at.clone(), value.clone()))), pending.newest)
+            (
+                Vec::from_iter(rows.map(|(at, (_, value))| (at.clone(), value.clone()))),
+                pending.newest,
+            )
         };
         rows.iter().try_for_each(|((table, key), value)| match value {
             Some(value) => database.put(*table, key, value),
