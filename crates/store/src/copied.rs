@@ -309,7 +309,8 @@ fn stamped_rows(records: &mut Database, table: Table) -> io::Result<Vec<Row>> {
 
 pub(crate) fn next_version(records: &mut Database) -> io::Result<u64> {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let version = now_ms.max(last_version(records)? + 1);
+    let last = records.get_to_replace(ROW_COUNTERS.name(), LAST_VERSION)?;
+    let version = now_ms.max(counter_in(last) + 1);
     records.has_rows_to_copy = true;
     set_counter(records, LAST_VERSION, version).map(|()| version)
 }
@@ -354,8 +355,11 @@ fn raise_counter(records: &mut Database, key: &[u8], value: u64) -> io::Result<(
 }
 
 fn counter(records: &mut Database, key: &[u8]) -> io::Result<u64> {
-    let stored = records.get(ROW_COUNTERS, key)?;
-    Ok(stored.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes))
+    records.get(ROW_COUNTERS, key).map(counter_in)
+}
+
+fn counter_in(stored: Option<Vec<u8>>) -> u64 {
+    stored.and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes)
 }
 
 fn set_counter(records: &mut Database, key: &[u8], value: u64) -> io::Result<()> {

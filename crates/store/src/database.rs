@@ -55,6 +55,7 @@ const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 /// The write-ahead log starts over after so many pages: one for every 64 records, within these bounds.
 /// Syncing a file that has grown takes twice as long as syncing one that was overwritten, so a small
 /// room keeps its log short. A large room takes in backlogs, which would fill a short one at once.
+/// Starting over costs three syncs under the lock, so a database that many threads share has the longest.
 const JOURNAL_PAGES: RangeInclusive<u64> = 64..=1024;
 
 /// Checking the records of a larger file would delay the start further. Each is checked when it is
@@ -392,6 +393,7 @@ impl Database {
     fn limit_journal(&mut self) -> io::Result<()> {
         let (least, most) = JOURNAL_PAGES.into_inner();
         let pages = (self.counts.remaining / 64).next_power_of_two().clamp(least, most);
+        let pages = if self.group.is_some() { most } else { pages };
         let pages = if self.freezer.current().is_some() { 0 } else { pages };
         if self.journal_pages.replace(pages) != Some(pages) {
             let pragma = format!("PRAGMA wal_autocheckpoint = {pages}");
@@ -522,6 +524,15 @@ impl Database {
 
     pub(crate) fn get_named(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.before_read(table, (Included(key), Included(key)))?;
+        self.get_to_replace(table, key)
+    }
+
+    /// Reads a row that may not be durable yet, only to work out its next value.
+    pub(crate) fn get_to_replace(
+        &mut self,
+        table: &str,
+        key: &[u8],
+    ) -> io::Result<Option<Vec<u8>>> {
         let Some(stored) = self.stored(table, key)? else { return Ok(None) };
         let value = checksum::unwrap(place_of_row(table, key), &stored);
         Ok(Some(value.map_err(|error| self.fail(error))?.to_vec()))

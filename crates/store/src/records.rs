@@ -23,6 +23,14 @@ struct Pending {
     required: u64,
 }
 
+/// What has to be durable before a transaction returns.
+#[derive(Clone, Copy)]
+enum Awaited {
+    Nothing,
+    WhatItSaw,
+    Everything,
+}
+
 /// `server.db`, shared by all parts of a server. Cheap to clone.
 #[derive(Clone)]
 pub struct Records(Arc<Shared>);
@@ -56,24 +64,37 @@ impl Records {
     ///
     /// After an error the server has to stop. If it was damage, the next start repairs it.
     pub fn transact<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
-        self.run(work, false)
+        self.run(work, Awaited::WhatItSaw)
+    }
+
+    /// The same, but what it writes becomes durable only with the next transaction that waits for the disk.
+    pub fn transact_soon(
+        &self,
+        work: impl FnOnce(&mut Database) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.run(work, Awaited::Nothing)
     }
 
     /// Makes all rows durable that have been [put soon](Self::put_soon). It blocks.
     pub fn flush(&self) -> io::Result<()> {
-        self.run(|_| Ok(()), true)
+        self.run(|_| Ok(()), Awaited::Everything)
     }
 
     fn run<T>(
         &self,
         work: impl FnOnce(&mut Database) -> io::Result<T>,
-        is_flush: bool,
+        awaited: Awaited,
     ) -> io::Result<T> {
         let run = || {
             let mut database = self.0.database.lock();
             let newest = self.write_pending(&mut database)?;
             let value = work(&mut database)?;
-            let is_needed = database.take_need_of_commit() || is_flush;
+            let has_seen_it = database.take_need_of_commit();
+            let is_needed = match awaited {
+                Awaited::Nothing => false,
+                Awaited::WhatItSaw => has_seen_it,
+                Awaited::Everything => true,
+            };
             if !is_needed && !database.needs_commit() {
                 return Ok(value);
             }

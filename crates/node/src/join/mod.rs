@@ -477,7 +477,7 @@ impl Joins {
     /// Ends the refusal of a deleted room, for a join that a contact has taken.
     pub async fn undelete(&self, room_id: &RoomId) -> Result<(), JobError> {
         let (rooms, id) = (self.rooms.clone(), room_id.clone());
-        let was_deleted = errors::blocking_job(move || rooms.undelete(&id)).await?;
+        let was_deleted = errors::blocking_job(move || rooms.undelete_for_join(&id)).await?;
         if self.residency.replicas.note_joined(room_id, was_deleted).await? {
             // A join goes ahead without copies. The replicas are told again until they have heard.
             let _ = self.residency.replicas.save_records(None).await;

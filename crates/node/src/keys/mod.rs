@@ -238,17 +238,28 @@ impl KeyStore {
     pub async fn run(self) {
         tokio::join!(
             self.keyring().clone().keep_stapled(),
-            self.keep_saving(),
+            self.keep_writing(),
+            self.keep_syncing(),
             self.keep_comparing(),
             self.keep_asking_missed_notaries()
         );
     }
 
-    async fn keep_saving(&self) {
+    /// A written key survives a kill. Any transaction writes those that were put.
+    async fn keep_writing(&self) {
         let mut learnt = self.keyring().learnt();
         while learnt.changed().await.is_ok() {
+            let _ = self.0.records.run(|_| Ok(())).await;
+            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.keys.key_write).await;
+        }
+    }
+
+    async fn keep_syncing(&self) {
+        let mut learnt = self.keyring().learnt();
+        while learnt.changed().await.is_ok() {
+            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.keys.key_sync).await;
+            learnt.mark_unchanged();
             self.0.records.flush().await;
-            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.keys.key_flush).await;
         }
     }
 

@@ -283,6 +283,12 @@ impl Rooms {
         self.context.room_files.undelete(room_id).map_err(|it| self.fail(room_id, &it))
     }
 
+    /// The same, just before a join's record is stored.
+    pub(crate) fn undelete_for_join(&self, room_id: &RoomId) -> Result<bool, JobError> {
+        let _adding = self.adding.lock();
+        self.context.room_files.undelete_for_join(room_id).map_err(|it| self.fail(room_id, &it))
+    }
+
     /// Keeps a room that is held from a deletion that only a replica remembers. It blocks.
     pub fn keep(&self, room_id: &RoomId) -> Result<(), JobError> {
         let _adding = self.adding.lock();

@@ -35,8 +35,11 @@ timers! {
     key_search: RangeInclusive<Duration> = millis(500)..=secs(60),
     /// The status names a missing key for this long after an event last needed it.
     missing_key_listed: Duration = secs(3600),
-    /// Newly learnt keys that come this close together share an fsync. In a storm every join brings one.
-    key_flush: Duration = millis(20),
+    /// Newly learnt keys that come this close together share a commit. In a storm every join brings one.
+    key_write: Duration = millis(20),
+    /// A key on which nothing rests yet is synced this long after it was learnt, unless another commit has
+    /// taken it along. A sync at once would be in the way of the write that usually follows.
+    key_sync: Duration = secs(2),
     /// Key documents that no event needs are dropped this long after they were chosen, so that the
     /// events that were on their way in count too.
     key_eviction: Duration = secs(2),

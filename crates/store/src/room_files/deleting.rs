@@ -95,6 +95,14 @@ impl RoomFiles {
         })
     }
 
+    /// The same for a room that is about to be joined. Unless it was deleted, the mark shares the sync of the join's record.
+    pub fn undelete_for_join(&self, room_id: &RoomId) -> io::Result<bool> {
+        match self.is_deleted(room_id) {
+            true => self.undelete(room_id),
+            false => self.records.transact_soon(|it| marks::give_new(it, room_id)).map(|()| false),
+        }
+    }
+
     /// Marks the deleted rooms that one of the `replicas` has [joined since](rejoins), and says whether there are any.
     /// They are refused until the marks are [followed](Self::follow_marks).
     pub fn mark_rejoined(&self, own_name: &str, replicas: &[ServerName]) -> io::Result<bool> {

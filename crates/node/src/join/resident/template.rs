@@ -45,6 +45,7 @@ pub async fn offer_template(
 ) -> Result<TemplateResponse, JobError> {
     require_user_of(&sender.name, user)?;
     let _turn = room.template_turn()?;
+    room.keys().expect_event_of(&sender.name);
     let (origin, draft) = (sender.name.clone(), Change::Join.draft(user));
     let read = |published: &Published| {
         // A job that holds them may take long.

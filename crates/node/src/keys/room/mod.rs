@@ -325,9 +325,21 @@ impl RoomKeys {
 
     /// Waits until the keys of an event are durable, so that its room's thread need not.
     pub(crate) async fn wait_until_saved(&self, event: &Pdu) {
-        if self.has_unsaved_signer(event) {
+        self.save_while(|| self.has_unsaved_signer(event)).await;
+    }
+
+    /// Begins to make the keys of a server durable whose event is about to come.
+    pub(crate) fn expect_event_of(&self, server: &str) {
+        if self.is_unsaved(server) {
+            let (keys, server) = (self.clone(), server.to_owned());
+            tokio::spawn(async move { keys.save_while(|| keys.is_unsaved(&server)).await });
+        }
+    }
+
+    async fn save_while(&self, is_unsaved: impl Fn() -> bool) {
+        if is_unsaved() {
             let mut next = self.store.0.saving.lock().await;
-            if self.has_unsaved_signer(event) {
+            if is_unsaved() {
                 // On a fast disk, each join would otherwise have three fsyncs to itself.
                 sleep_until(Some(*next)).await;
                 *next = now().time + Timers::DEFAULT.parents.shared_choice;
@@ -337,14 +349,18 @@ impl RoomKeys {
     }
 
     fn has_unsaved_signer(&self, event: &Pdu) -> bool {
-        let is_unsaved = |it: String| self.store.0.records.0.is_unsaved(KNOWN_KEYS, it.as_bytes());
-        !self.has_notaries() && rows_of_signers(event).any(is_unsaved)
+        event.signatures().any(|it| self.is_unsaved(it.server))
+    }
+
+    fn is_unsaved(&self, server: &str) -> bool {
+        let records = &self.store.0.records.0;
+        !self.has_notaries() && records.is_unsaved(KNOWN_KEYS, rows_of(server).as_bytes())
     }
 
     /// Has the room's next commit wait for the event's keys in `server.db`.
     fn require_saved(&self, event: &Pdu) {
-        for prefix in rows_of_signers(event).filter(|_| !self.has_notaries()) {
-            self.store.0.records.0.require(KNOWN_KEYS, prefix.as_bytes());
+        for signature in event.signatures().filter(|_| !self.has_notaries()) {
+            self.store.0.records.0.require(KNOWN_KEYS, rows_of(signature.server).as_bytes());
         }
     }
 
@@ -547,9 +563,9 @@ fn put_documents(database: &mut Database, documents: &[String]) -> io::Result<()
         .try_for_each(|json| database.put(KEY_DOCUMENTS, &Sha256::digest(json), json.as_bytes()))
 }
 
-/// How the names of the key documents of an event's signers begin.
-fn rows_of_signers(event: &Pdu) -> impl Iterator<Item = String> {
-    event.signatures().map(|it| format!("{} ", it.server))
+/// How the names of a server's key documents begin.
+fn rows_of(server: &str) -> String {
+    format!("{server} ")
 }
 
 /// For each of the event's required signatures, the number of keys that may have made it.
