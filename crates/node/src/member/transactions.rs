@@ -198,6 +198,7 @@ impl Member {
             self.contacts.lock().have_notaries_differed |= has_more != second.has_more;
             has_more |= second.has_more && second.next != from;
         }
+        let has_news = has_more || !transactions.is_empty();
         let list = move |member: &Inner, database: &mut Database, _: &mut View| {
             let mut events = unmarked(member, database)?;
             for (text, event) in transactions {
@@ -210,7 +211,10 @@ impl Member {
             }
             database.put(TRANSACTIONS, &key, &serde_json::to_vec(&next)?)
         };
-        self.write(list).await?;
+        // A list without transactions is no loss to ask for again, and a first message would wait for its commit.
+        if has_news {
+            self.write(list).await?;
+        }
         self.listing.lock().is_complete = !has_more;
         Ok(())
     }
