@@ -251,8 +251,8 @@ impl<'a> Follower<'a> {
     fn follow_until(&mut self, feed: &mut Feed, is_done: impl Fn(&Self) -> bool) {
         for _ in 0..50 {
             let update = feed.next_update(self.member).unwrap();
-            let outcome =
-                self.take(&update, |view, ledger, count| view.take_move(ledger, count, true));
+            let outcome = self
+                .take(&update, |view, ledger, count| view.take_move(ledger, count, true).map(drop));
             assert!(matches!(outcome, Ok(()) | Err(Refusal::Unvouched)));
             if is_done(self) {
                 return;
@@ -313,6 +313,14 @@ impl Ledger for MemoryLedger<'_> {
 
     fn select(&mut self, selection: Selection) -> Vec<EventId> {
         self.0.iter().filter(|it| selection.matches(it.1)).map(|it| *it.0).collect()
+    }
+
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    fn may_come_loose(&mut self, _: &EventId) -> bool {
+        true
     }
 
     fn is_restriction(&mut self, id: &EventId) -> Option<bool> {
