@@ -16,11 +16,13 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use roomstate_certificate::Freshness;
+use roomstate_certificate::marks::{self, Answer, SignedAnswer, Word};
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu, SigningKey};
-use roomstate_federation::{MatrixError, escape};
+use roomstate_federation::{MatrixError, escape, now_ms};
 use roomstate_node::{LiveRoom, Priority};
-use roomstate_protocol::feed::wire::{Delivery, Message, Messages, Receipt};
+use roomstate_protocol::feed::updates::{Message, Messages, Shared};
+use roomstate_protocol::feed::wire::{Delivery, Receipt};
 use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
 use roomstate_room::Position;
@@ -120,18 +122,18 @@ async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next
         _ if path.starts_with("/_matrix/key/") => next.run(request).await,
         (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
         (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
-        (_, "feed") if rogue.args.cheat_members => spoil_feed(next.run(request).await),
-        (Conduct::Misfeed, "feed") => {
+        (_, "updates") if rogue.args.cheat_members => spoil_feed(next.run(request).await),
+        (Conduct::Misfeed, "updates") => {
             let room_id = percent_decode_str(path.rsplit('/').nth(1).unwrap_or_default());
             let honest = next.run(request).await;
             rogue.misfeeder.feed(&rogue.server, room_id.decode_utf8_lossy().into(), honest)
         }
         (Conduct::Misfeed, _) if rand::random() => next.run(request).await,
         (_, "deliver") if cheats_members => pretend_to_save(request).await,
-        (_, "page" | "chunks") if cheats_members => {
+        (_, "marked" | "events" | "chunks") if cheats_members => {
             rogue.answer_falsely(endpoint, request, next).await
         }
-        (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
+        (Conduct::Lie | Conduct::Forge, "join" | "statement" | "marks" | "testimony" | "chunk")
         | (Conduct::Vouch, "statement") => rogue.answer_falsely(endpoint, request, next).await,
         _ => next.run(request).await,
     }
@@ -148,9 +150,10 @@ fn spoil_feed(honest: Response) -> Response {
             true_updates -= 1;
             message
         }
-        Message::Update(signatures, mut update) if !withholds => {
-            update.frame.iter_mut().step_by(61).for_each(|byte| *byte ^= 1);
-            Message::Update(signatures, update)
+        Message::Update(mut update) if !withholds => {
+            let Shared { copies, power_levels, .. } = &mut update.shared;
+            copies.iter_mut().chain(power_levels).step_by(61).for_each(|byte| *byte ^= 1);
+            Message::Update(update)
         }
         _ => Message::Heartbeat,
     };
@@ -199,7 +202,7 @@ impl Rogue {
             return Ok(honest);
         }
         let mut truth = to_bytes(honest.into_body(), MAX_BODY_BYTES).await?.to_vec();
-        if matches!(endpoint, "chunk" | "chunks" | "page") {
+        if matches!(endpoint, "chunk" | "chunks" | "marked" | "events") {
             let middle = truth.len() / 2;
             truth.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
             return Ok(truth.into_response());
@@ -249,6 +252,16 @@ impl Rogue {
                     (welcome.certificate, welcome.statement) = (certificate, statement.sign(key));
                 }
                 Ok(welcome.to_bytes())
+            }
+            "marks" => {
+                let question = marks::Question::from_bytes(asked)?;
+                let SignedAnswer { answer, missing, .. } = SignedAnswer::from_bytes(truth)?;
+                let unix_ms = now_ms() as u64;
+                let fresh =
+                    Freshness { complete_until_ms: unix_ms, restrictions_until_ms: unix_ms };
+                let statement = liar.statement(room, &At::Heads(question.heads.clone()))?;
+                let word = Word::Statement(statement.sign_with(fresh, key));
+                Ok(Answer { word, ..answer }.sign(&question, missing, key).to_bytes())
             }
             "statement" => {
                 let at = serde_json::from_slice::<Question>(asked)?.into();

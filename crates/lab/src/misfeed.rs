@@ -11,16 +11,12 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use roomstate_certificate::Hash;
-use roomstate_certificate::frame::Age;
-use roomstate_certificate::steps::Draft;
+use roomstate_certificate::marks::{Answer, Judgement, Word, pack_copies};
+use roomstate_certificate::{Claim, Hash, RoomRef};
 use roomstate_event::Pdu;
-use roomstate_node::{LiveRoom, Priority};
-use roomstate_protocol::feed::wire::{Message, Messages, Update};
+use roomstate_protocol::feed::updates::{Message, Messages, Shared, Update};
 use roomstate_server::Server;
 
-/// How many of the newest events a repacked frame has at most.
-const REPACKED: usize = 6;
 /// How often a flood repeats an update.
 const FLOOD: usize = 40;
 
@@ -33,14 +29,18 @@ enum Trick {
     Stall,
     /// Follows the update with an older one that any member has got, perhaps on another branch.
     Replay,
-    /// Follows it with the last one that had witnesses' signatures.
+    /// Follows it with the last one that had witnesses' answers.
     Retract,
     Flood,
     FlipBit,
-    /// Signs a false state hash.
+    /// Signs a false state hash, and passes that off as a witness's answer.
     ForgeState,
-    /// Leaves older events out of the frame.
+    /// Leaves the copies of older events out.
     Omit,
+    /// Leaves an event out of the list, and its marks out of the answers.
+    Unlist,
+    /// Changes the witnesses' marks to hide every event.
+    Hide,
     /// Sends events without their content.
     Blank,
 }
@@ -58,14 +58,17 @@ struct Feed {
 }
 
 impl Misfeeder {
-    /// Turns an honest response to `POST …/feed` into a hostile one.
+    /// Turns an honest response to `POST …/updates` into a hostile one.
     pub fn feed(&self, server: &Arc<Server>, room_id: String, honest: Response) -> Response {
         use Trick::*;
         if !honest.status().is_success() {
             return honest;
         }
-        let tricks = [Withhold, Stall, Replay, Retract, Flood, FlipBit, ForgeState, Omit, Blank];
-        let (trick, true_updates) = (tricks[rand::random_range(0..9)], rand::random_range(0..4));
+        let tricks = [
+            Withhold, Stall, Replay, Retract, Flood, FlipBit, ForgeState, Omit, Unlist, Hide, Blank,
+        ];
+        let (trick, true_updates) =
+            (tricks[rand::random_range(0..tricks.len())], rand::random_range(0..4));
         let feed =
             Feed { feeder: self.clone(), server: server.clone(), room_id, trick, true_updates };
         let mut messages = Messages::default();
@@ -84,14 +87,15 @@ impl Misfeeder {
 
 impl Feed {
     async fn change(&mut self, message: Message) -> Result<Vec<Message>> {
-        let Message::Update(signatures, mut update) = message.clone() else {
+        let Message::Update(mut update) = message.clone() else {
             return Ok(vec![message]);
         };
         let (any, last_sealed) = {
             let mut sent = self.feeder.0.lock();
             let sent = sent.entry(self.room_id.clone()).or_default();
             sent.push(message.clone());
-            let is_sealed = |it: &&Message| matches!(it, Message::Update(by, _) if !by.is_empty());
+            let is_sealed =
+                |it: &&Message| matches!(it, Message::Update(it) if !it.answers.is_empty());
             (sent.choose(&mut rand::rng()).cloned(), sent.iter().rfind(is_sealed).cloned())
         };
         if self.true_updates > 0 {
@@ -106,32 +110,49 @@ impl Feed {
             Trick::Replay => return Ok([message].into_iter().chain(any).collect()),
             Trick::Flood => return Ok(vec![message; FLOOD]),
             Trick::FlipBit => {
-                let bit = rand::random_range(0..8 * update.frame.len());
-                update.frame[bit / 8] ^= 1 << (bit % 8);
+                let Shared { copies, power_levels, .. } = &mut update.shared;
+                let bytes = if rand::random() { copies } else { power_levels };
+                let bit = rand::random_range(0..8 * bytes.len());
+                bytes[bit / 8] ^= 1 << (bit % 8);
             }
-            Trick::ForgeState => {
-                let mut draft = Draft::from_bytes(&update.certificate)?.0;
-                draft.finding.state_hash = Hash(rand::random());
-                update.certificate = draft.sign(self.server.signing_key());
+            Trick::ForgeState => self.forge_state(&mut update),
+            Trick::Omit => {
+                let kept = rand::random_range(0..3);
+                self.repack(&mut update, |it| it[it.len().saturating_sub(kept)..].into())?;
             }
-            Trick::Omit => self.repack(&mut update, rand::random_range(0..3), Pdu::clone).await?,
-            Trick::Blank => self.repack(&mut update, REPACKED, Pdu::redacted).await?,
+            Trick::Unlist if update.shared.question.events.pop().is_some() => {
+                let answers = update.answers.iter_mut().chain([&mut update.shared.own]);
+                answers.for_each(|it| _ = it.answer.marks.pop());
+            }
+            Trick::Unlist => {}
+            Trick::Hide => {
+                let marks = update.answers.iter_mut().flat_map(|it| &mut it.answer.marks);
+                marks.flatten().for_each(|it| it.judgement = Judgement::Hidden);
+            }
+            Trick::Blank => {
+                self.repack(&mut update, |it| it.iter().map(Pdu::redacted).collect())?
+            }
         }
-        Ok(vec![Message::Update(signatures, update)])
+        Ok(vec![Message::Update(update)])
     }
 
-    /// Puts a valid frame of the newest events, as `copy` gives them, in the place of the true one.
-    async fn repack(&self, update: &mut Update, count: usize, copy: fn(&Pdu) -> Pdu) -> Result<()> {
-        let at = Draft::from_bytes(&update.certificate)?.0.finding.at;
-        let job = move |room: &mut LiveRoom| {
-            let mut events = Vec::new();
-            for position in room.events_between(at.events(), &[], count, usize::MAX) {
-                events.push(copy(&room.event_at(position)?));
-            }
-            Ok(room.pack_frame(at.events(), events, Age::New)?)
-        };
-        update.frame =
-            self.server.room(&self.room_id.as_str().into())?.run(Priority::Live, job).await?;
+    fn forge_state(&self, Update { answers, shared }: &mut Update) {
+        let Word::Statement(signed) = &shared.own.answer.word else { return };
+        let (mut statement, key) = (signed.statement.clone(), self.server.signing_key());
+        if let Claim::Resolution { roots, .. } = &mut statement.claim {
+            roots.state = Hash(rand::random());
+        }
+        let answer =
+            Answer { word: Word::Statement(statement.sign(key)), ..shared.own.answer.clone() };
+        shared.own = answer.sign(&shared.question, Vec::new(), key);
+        answers.iter_mut().for_each(|it| it.answer = shared.own.answer.clone());
+        answers.insert(0, shared.own.clone());
+    }
+
+    /// Puts other copies in the place of the true ones, which come oldest first.
+    fn repack(&self, update: &mut Update, change: impl Fn(&[Pdu]) -> Vec<Pdu>) -> Result<()> {
+        let room = RoomRef::of(self.server.room(&self.room_id.as_str().into())?.create());
+        update.shared.copies = pack_copies(&change(&update.shared.copies(&room)?));
         Ok(())
     }
 }

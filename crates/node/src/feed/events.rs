@@ -10,7 +10,7 @@ use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::Answer;
 
 use super::requests::{require_at_most, until_resolved};
-use super::{Feeds, packing};
+use super::{Feeds, descent};
 use crate::{JobError, LiveRoom, Priority};
 
 /// One page goes no further back in the log than this, so an ancient parent waits for a later one.
@@ -40,7 +40,7 @@ pub(super) async fn events(
             EventsRequest::Ids(ids) => pack(room, &reader, ids, |_| Ok(())),
             EventsRequest::Ancestors { from, held, limit } => {
                 let (held, limits) =
-                    (packing::ancestors(room, &held), (limit.min(MAX_LISTED), PAGE_WINDOW));
+                    (descent::ancestors(room, &held), (limit.min(MAX_LISTED), PAGE_WINDOW));
                 let positions =
                     room.events_between_unless(&from, &[], limits, |it| held.contains(it));
                 let ids = positions.into_iter().map(|it| room.id_at(it)).collect();

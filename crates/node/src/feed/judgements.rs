@@ -4,10 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use roomstate_certificate::marks::Judgement;
 use roomstate_event::{EventId, Pdu};
-use roomstate_protocol::feed::wire::Shown;
 use roomstate_room::{Position, Reach, Restrictions, StateId};
 
-use super::{packing, shown};
+use super::{descent, shown};
 use crate::rooms::Levels;
 use crate::{JobError, LiveRoom};
 
@@ -28,12 +27,7 @@ pub(super) fn judge(
             state_events.push(event);
         }
     }
-    let of_messages = shown::judge_under(room, state, &pdus)?.into_iter().map(|it| match it {
-        Shown::No => Judgement::Hidden,
-        Shown::Yes => Judgement::Shown,
-        Shown::RedactsOwn => Judgement::RedactsOwn,
-        Shown::RedactsAny => Judgement::RedactsAny,
-    });
+    let of_messages = shown::judge_under(room, state, &pdus)?;
     let mut judged = HashMap::<_, _>::from_iter(messages.iter().copied().zip(of_messages));
     judged.extend(state_events.iter().map(|&it| (it, Judgement::Shown)));
     judged.extend(
@@ -46,7 +40,7 @@ pub(super) fn judge(
     let threats = not_preceding(room, &threats);
     let entries = Vec::from_iter(threats.iter().map(|&[_, entry]| room.id_at(entry)));
     if !entries.is_empty() {
-        let are_merged = packing::are_ancestors(room, &entries, heads);
+        let are_merged = descent::are_ancestors(room, &entries, heads);
         let unmerged = threats.iter().zip(are_merged).filter(|it| !it.1);
         judged.extend(unmerged.map(|(&[event, _], _)| (event, Judgement::Wait)));
     }

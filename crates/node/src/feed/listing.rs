@@ -14,7 +14,7 @@ use roomstate_room::moves::{Difference, Walk, Wanted};
 use roomstate_room::{Effect, Position};
 
 use super::differences::{self, sealed_positions};
-use super::{marks, packing};
+use super::{descent, marks};
 use crate::rooms::{Access, require_not_stuck};
 use crate::{JobError, LiveRoom};
 
@@ -43,7 +43,7 @@ pub(super) fn proposal(
     let wanted = Vec::from_iter(base.iter().flat_map(|it| &it.heads).copied().chain([join]));
     let leads_there = |heads: &Vec<EventId>| {
         room.require_merged(heads, member.clone()).is_ok()
-            && !packing::are_ancestors(room, &wanted, heads).contains(&false)
+            && !descent::are_ancestors(room, &wanted, heads).contains(&false)
     };
     let heads = match newest.filter(leads_there) {
         Some(heads) => heads,

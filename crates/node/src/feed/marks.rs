@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::differences::{self, sealed_positions};
 use super::requests::{require_at_most, until_resolved};
-use super::{Feeds, judgements, packing};
+use super::{Feeds, descent, judgements};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// The query by which a resident says that the heads can be pulled from it.
@@ -203,11 +203,11 @@ fn descent_alone(
     require_access(room, asker, question)?;
     let ids = Vec::from_iter(question.events.iter().map(|it| it.id));
     let mark = |is_in| Mark { judgement: Judgement::Wait, is_in, new_for: 0 };
-    let are_in = packing::are_ancestors(room, &ids, &question.heads);
+    let are_in = descent::are_ancestors(room, &ids, &question.heads);
     let mut marks = Vec::from_iter(are_in.into_iter().map(mark));
     for (index, base) in question.bases.iter().enumerate() {
         sealed_positions(room, base).ok_or_else(was_repaired)?;
-        for (mark, is_old) in marks.iter_mut().zip(packing::are_ancestors(room, &ids, base)) {
+        for (mark, is_old) in marks.iter_mut().zip(descent::are_ancestors(room, &ids, base)) {
             mark.new_for |= u32::from(!is_old) << index;
         }
     }
@@ -258,7 +258,7 @@ fn descents(
     let below = events.iter().flatten().filter(|&&it| walk.descent(it).is_none());
     let below = Vec::from_iter(below.map(|&it| room.id_at(it)));
     let are_in =
-        if below.is_empty() { Vec::new() } else { packing::are_ancestors(room, &below, heads) };
+        if below.is_empty() { Vec::new() } else { descent::are_ancestors(room, &below, heads) };
     let mut below = are_in.into_iter().map(|is_in| walk.descent_below(is_in));
     events.iter().map(|&event| walk.descent(event?).or_else(|| below.next())).collect()
 }

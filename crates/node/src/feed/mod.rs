@@ -1,6 +1,7 @@
 //! What a resident does for members: it feeds them, proves what they ask for, and takes their
 //! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
+mod descent;
 mod differences;
 mod events;
 mod feeding;
@@ -9,9 +10,7 @@ mod leading;
 mod listing;
 mod marked;
 mod marks;
-mod packing;
 mod policy;
-mod publishing;
 mod questions;
 mod quiet;
 mod records;
@@ -33,7 +32,6 @@ use roomstate_federation::{Client, Keyring};
 use roomstate_protocol::Time;
 use tokio::sync::mpsc;
 
-use self::publishing::Application;
 use crate::join::resident::MatrixRelay;
 use crate::proving::Proving;
 use crate::recent_failures::RecentFailures;
@@ -57,7 +55,6 @@ pub struct Feeds {
     syncs: Syncing,
     proving: Proving,
     /// The way to the task of each room that has an open feed.
-    publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
     feeders: Arc<Mutex<HashMap<RoomId, feeding::Handle>>>,
     /// The way to the task of each room whose lead has a follower.
     leads: Arc<Mutex<HashMap<RoomId, mpsc::UnboundedSender<leading::Follower>>>>,
@@ -81,7 +78,7 @@ impl Feeds {
         syncs: Syncing,
         proving: Proving,
     ) -> Self {
-        let (publishers, paid_connections, failed_witnesses, quiet_lists) = Default::default();
+        let (paid_connections, failed_witnesses, quiet_lists) = Default::default();
         let (feeders, leads, pages, read_clocks) = Default::default();
         Self {
             feeders,
@@ -95,7 +92,6 @@ impl Feeds {
             replicas,
             syncs,
             proving,
-            publishers,
             paid_connections,
             failed_witnesses,
             quiet_lists,
@@ -106,18 +102,13 @@ impl Feeds {
     pub fn routes<S>(&self, relay: Arc<dyn MatrixRelay>) -> Router<S> {
         Router::new()
             .route("/_roomstate/v1/quiet_rooms", post(quiet::serve))
-            .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
             .route("/_roomstate/v1/rooms/{room_id}/updates", post(subscribing::updates))
             .route("/_roomstate/v1/rooms/{room_id}/marked", post(marked::marked))
-            .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
             .route("/_roomstate/v1/rooms/{room_id}/banned", post(requests::banned))
             .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
             .route("/_roomstate/v1/rooms/{room_id}/history", post(requests::history))
-            .route("/_roomstate/v1/rooms/{room_id}/ancestry", post(requests::ancestry))
-            .route("/_roomstate/v1/rooms/{room_id}/shown", post(requests::shown))
             .route("/_roomstate/v1/rooms/{room_id}/marks", post(marks::marks))
-            .route("/_roomstate/v1/rooms/{room_id}/kicks", post(requests::kicks))
             .route("/_roomstate/v1/rooms/{room_id}/events", post(events::events))
             .route("/_roomstate/v1/rooms/{room_id}/records", post(records::records))
             .route("/_roomstate/v1/rooms/{room_id}/redaction", post(redactions::redaction))
@@ -138,14 +129,6 @@ impl Feeds {
         self.rooms
             .get(room_id)
             .ok_or_else(|| JobError::not_found("this server is no resident there"))
-    }
-
-    /// A room's task ends only under this lock, so it misses no application.
-    fn apply(&self, room: &RoomHandle, application: Application) {
-        let mut publishers = self.publishers.lock();
-        publishers.retain(|_, publisher| !publisher.is_closed());
-        let start = || publishing::start(self.clone(), room.clone());
-        let _ = publishers.entry(room.room_id().into()).or_insert_with(start).try_send(application);
     }
 
     /// Where this server's feeder gets its rounds from.

@@ -1,16 +1,11 @@
 //! The endpoints that members use. Their bodies are in [`roomstate_protocol::feed::wire`].
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use futures::{StreamExt, stream};
 use roomstate_certificate::At;
 use roomstate_certificate::chunk::Range;
 use roomstate_event::codec::Write;
@@ -19,28 +14,21 @@ use roomstate_federation::{MatrixError, Signed};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
-use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
-    self, AncestryRequest, BannedRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES,
-    MAX_CHUNKS, MAX_DELIVERED, MAX_JUDGED, MAX_PAGE_STARTS, MAX_SENT, MAX_WITNESSES, PageRequest,
-    Place, PlaceRequest, Receipt, Sent, SentPlace, Shown, ShownRequest, Subscription,
+    self, BannedRequest, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS,
+    MAX_DELIVERED, MAX_SENT, Place, PlaceRequest, Receipt, Sent, SentPlace,
 };
 use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
-use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::publishing::Application;
-use super::{Feeds, packing};
+use super::Feeds;
 use crate::author::Transaction;
 use crate::author::old_parents::{MAX_NEW_CONFLICT, require_no_reset, unguarded};
 use crate::join::loss_of_membership;
 use crate::join::resident::MatrixRelay;
 use crate::keys::{Unverified, Verified};
-use crate::policy::RoomPolicy;
 use crate::proving::Reader;
-use crate::rooms::{
-    Access, Delivery, banned_users, limiting_removals, precede_first_loss, until_current,
-};
+use crate::rooms::{Access, Delivery, banned_users, until_current};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
@@ -48,90 +36,6 @@ const TIMERS: Timers = Timers::DEFAULT;
 const CHECK_COST: Duration = Duration::from_micros(100);
 /// Without this header nginx would hold a stream back.
 pub(super) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
-
-/// Streams the feed, for as long as the member reads it and may.
-pub(super) async fn feed(
-    State(feeds): State<Feeds>,
-    Path(room_id): Path<RoomId>,
-    request: Signed,
-) -> Result<impl IntoResponse, MatrixError> {
-    let Subscription { join, held, witnesses, threshold, since_ms, can_rest, follows_policy } =
-        request.json()?;
-    require_at_most(witnesses.len(), MAX_WITNESSES, "witnesses")?;
-    require_at_most(held.len(), MAX_QUESTION_HEADS, "heads")?;
-    let (room, sender) = (feeds.room(&room_id)?, request.sender());
-    until_resolved(&room, vec![join]).await?;
-
-    // Otherwise a member could have us ask any server in the world, every second. That a server may
-    // read the room is not enough, because in a world-readable room every server may.
-    let mut witnesses = BTreeSet::from_iter(witnesses);
-    let is_witness = witnesses.remove(feeds.client.signing_key().server());
-    let named = witnesses.len();
-    let reader = sender.name.clone();
-    let those_in_room = move |room: &mut LiveRoom| {
-        room.present().require_gossip_access(&reader)?;
-        room.require_serving()?;
-        crate::rooms::require_not_stuck(room)?;
-        witnesses.retain(|name| {
-            room.context.is_replica(name)
-                || room.present().check_acl(name).is_ok()
-                    && matches!(room.present().is_in_room(name), Ok(true))
-        });
-        let joined_ms = room.position(&join).map_or(0, |join| room.timestamp_at(join));
-        Ok((Vec::from_iter(witnesses), joined_ms, RoomPolicy::of_present(room)?.is_some()))
-    };
-    let (witnesses, joined_ms, has_policy) =
-        room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
-    let are_too_few =
-        witnesses.len() < named && witnesses.len() + usize::from(is_witness) < threshold;
-    let should_rest = can_rest && feeds.rooms.unloads() && !room.summary().is_large();
-    let notices = [
-        (are_too_few, wire::Message::TooFewWitnesses),
-        (should_rest, wire::Message::RestWhenQuiet),
-        (has_policy && follows_policy, wire::Message::HasPolicy),
-    ];
-    let notices = notices.into_iter().filter(|it| it.0).map(|it| it.1.to_bytes().into());
-
-    let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
-    let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
-    let since_ms = since_ms.unwrap_or(joined_ms);
-    let (granted, grant) = oneshot::channel();
-    let application = Application {
-        sender,
-        subscriber,
-        held: held.into(),
-        since_ms,
-        awaits_policy: follows_policy && !has_policy,
-        granted,
-    };
-    feeds.apply(&room, application);
-    let Ok(mut messages) = grant.await else {
-        let full = MatrixError::from(JobError::overloaded("this resident feeds all that it can"));
-        return Err(full.with("residents", serde_json::json!(feeds.referrals(&room))));
-    };
-    let pieces = stream::poll_fn(move |context| messages.poll_recv(context)).flat_map(stream::iter);
-    let pieces = pieces.filter(|piece| std::future::ready(!piece.is_empty()));
-    let body = Body::from_stream(stream::iter(notices).chain(pieces).map(Ok::<_, Infallible>));
-    Ok((UNBUFFERED, body))
-}
-
-/// Answers with a frame of old events.
-pub(super) async fn page(
-    State(feeds): State<Feeds>,
-    Path(room_id): Path<RoomId>,
-    request: Signed,
-) -> Result<Vec<u8>, MatrixError> {
-    let (page, room): (PageRequest, _) = (request.json()?, feeds.room(&room_id)?);
-    require_at_most(page.from.len(), MAX_PAGE_STARTS, "events to start from")?;
-    require_at_most(page.held.len().max(page.heads.len()), MAX_QUESTION_HEADS, "heads")?;
-    until_resolved(&room, [&page.from[..], &page.heads].concat()).await?;
-    let (sender, at) = (request.sender(), At::heads(page.heads.iter().copied()));
-    let job = move |room: &mut LiveRoom| {
-        require_readable(room, &sender, &at)?;
-        packing::page(room, &sender.name, &page)
-    };
-    Ok(room.run_as(request.sender(), Priority::Backlog, job).await?)
-}
 
 /// Answers with proofs of entries or ranges of a state. One that is too large is empty.
 pub(super) async fn chunks(
@@ -272,81 +176,6 @@ fn require_following(room: &mut LiveRoom) -> Result<(), JobError> {
         true => Err(JobError::unavailable("this server no longer follows the room")),
         false => crate::rooms::require_not_stuck(room),
     }
-}
-
-/// Tells a member which of some events are ancestors of others.
-pub(super) async fn ancestry(
-    State(feeds): State<Feeds>,
-    Path(room_id): Path<RoomId>,
-    request: Signed,
-) -> Result<Json<Vec<bool>>, MatrixError> {
-    let (AncestryRequest { events, of, of_first_loss }, room) =
-        (request.json()?, feeds.room(&room_id)?);
-    require_at_most(events.len(), MAX_PAGE_STARTS, "events")?;
-    require_at_most(of.len(), MAX_QUESTION_HEADS, "heads")?;
-    // An event that is not resolved here is no ancestor of one that is.
-    until_resolved(&room, of.clone()).await?;
-    let sender = request.sender();
-    let job = move |room: &mut LiveRoom| {
-        room.require_may_witness()?;
-        room.present().require_none_after_removal(&sender.name, &events)?;
-        match room.present().access(&sender.name)? {
-            Access::None => Err(JobError::forbidden("your server may not read that room")),
-            _ if let [entry] = of[..]
-                && of_first_loss =>
-            {
-                precede_first_loss(room, &events, entry)
-            }
-            _ => Ok(packing::are_ancestors(room, &events, &of)),
-        }
-    };
-    // One event can have all members ask, and joins must not wait for that.
-    Ok(Json(room.run_as(request.sender(), Priority::Feed, job).await?))
-}
-
-/// Tells a removed member which of some messages it should show.
-pub(super) async fn shown(
-    State(feeds): State<Feeds>,
-    Path(room_id): Path<RoomId>,
-    request: Signed,
-) -> Result<Json<Vec<Shown>>, MatrixError> {
-    let (asked, room): (ShownRequest, _) = (request.json()?, feeds.room(&room_id)?);
-    require_at_most(asked.events.len(), MAX_JUDGED, "events")?;
-    require_at_most(asked.heads.len(), 2 * MAX_QUESTION_HEADS, "heads")?;
-    if asked.heads.is_empty() {
-        return Err(MatrixError::invalid_param("the request names no heads"));
-    }
-    until_resolved(&room, [&asked.events[..], &asked.heads].concat()).await?;
-    let sender = request.sender();
-    let job = move |room: &mut LiveRoom| {
-        room.require_may_witness()?;
-        room.present().require_some_access(&sender.name)?;
-        room.present().require_none_after_removal(
-            &sender.name,
-            &[&asked.events[..], &asked.heads].concat(),
-        )?;
-        super::shown::judge(room, sender, &asked)
-    };
-    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
-}
-
-/// Names the kicks and bans that some redactions evade, which the member may never have seen.
-pub(super) async fn kicks(
-    State(feeds): State<Feeds>,
-    Path(room_id): Path<RoomId>,
-    request: Signed,
-) -> Result<Json<BTreeSet<EventId>>, MatrixError> {
-    let (redactions, room): (Vec<EventId>, _) = (request.json()?, feeds.room(&room_id)?);
-    require_at_most(redactions.len(), MAX_JUDGED, "events")?;
-    until_resolved(&room, redactions.clone()).await?;
-    let asker = request.origin.clone();
-    let job = move |room: &mut LiveRoom| {
-        room.present().require_full_access(&asker)?;
-        let redactions = redactions.iter().filter_map(|id| room.position(id));
-        let accepted = redactions.filter(|&it| room.verdict_at(it).is_ok()).collect();
-        limiting_removals(room, accepted)
-    };
-    Ok(Json(room.run_as(request.sender(), Priority::Live, job).await?))
 }
 
 /// Tells a server which transactions its own events name. It may have lost them with its disk.

@@ -1,11 +1,9 @@
-//! Judging messages and redactions for a member: those that its frames leave open, and all that a
-//! removed member gets, since it may not read the state that decides.
+//! What a state makes of accepted messages and redactions.
 
 use std::collections::{BTreeMap, HashSet};
 
+use roomstate_certificate::marks::Judgement;
 use roomstate_event::{EventId, Pdu};
-use roomstate_protocol::admission::Sender;
-use roomstate_protocol::feed::wire::{Shown, ShownRequest};
 use roomstate_room::{Membership, Position, Reach, StateId};
 
 use crate::rooms::{Levels, precede_first_loss, reaches_under};
@@ -13,25 +11,12 @@ use crate::{JobError, LiveRoom};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
 
-/// What the state after the request's heads makes of each of its messages.
-pub(super) fn judge(
-    room: &mut LiveRoom,
-    asker: Sender,
-    ShownRequest { events, heads }: &ShownRequest,
-) -> Result<Vec<Shown>, JobError> {
-    let heads = without_ancestors(room, heads);
-    room.require_merged(&heads, asker)?;
-    let state = room.state_after(&heads)?;
-    let messages = events.iter().map(|id| room.held(id)).collect::<Result<Vec<_>, _>>()?;
-    judge_under(room, state, &messages)
-}
-
 /// What a state makes of each of some accepted messages.
 pub(super) fn judge_under(
     room: &mut LiveRoom,
     state: StateId,
     messages: &[Pdu],
-) -> Result<Vec<Shown>, JobError> {
+) -> Result<Vec<Judgement>, JobError> {
     let events = &Vec::from_iter(messages.iter().map(Pdu::id));
     let create = &room.event_at(Position::FIRST)?;
     let levels = room.get(state, POWER_LEVELS, "").map(|id| room.held(&id)).transpose()?;
@@ -47,27 +32,16 @@ pub(super) fn judge_under(
         let evades_levels = levels_id.is_some() && !before_levels.contains(&message.id());
         let now = Levels { levels: levels.as_ref(), create };
         if removed.contains(&message.id()) || evades_levels && !now.lets_send(sender, event_type) {
-            return Shown::No;
+            return Judgement::Hidden;
         }
         let limit = if evades_levels { now.reach(sender) } else { Reach::Anybody };
         match reaches.get(&message.id()).map_or(Reach::Nobody, |&it| it.min(limit)) {
-            Reach::Nobody => Shown::Yes,
-            Reach::OwnServer => Shown::RedactsOwn,
-            Reach::Anybody => Shown::RedactsAny,
+            Reach::Nobody => Judgement::Shown,
+            Reach::OwnServer => Judgement::RedactsOwn,
+            Reach::Anybody => Judgement::RedactsAny,
         }
     };
     Ok(messages.iter().map(judge).collect())
-}
-
-/// A head that another descends from would put all that has happened since in conflict.
-fn without_ancestors(room: &LiveRoom, heads: &[EventId]) -> Vec<EventId> {
-    let mut heads = Vec::from_iter(heads.iter().filter_map(|id| room.position(id)));
-    heads.sort_unstable();
-    heads.dedup();
-    let pairs = Vec::from_iter(heads.iter().flat_map(|&a| heads.iter().map(move |&b| [a, b])));
-    let ancestors = pairs.iter().zip(room.precede(&pairs)).filter(|it| it.1).map(|it| it.0[0]);
-    let ancestors = HashSet::<Position>::from_iter(ancestors);
-    heads.into_iter().filter(|it| !ancestors.contains(it)).map(|it| room.id_at(it)).collect()
 }
 
 /// The messages whose senders are not joined in the state, and that do not precede their removal, or

@@ -110,7 +110,7 @@ pub(crate) use self::unloading::keep_unloading;
 
 pub use self::redactions::{imported as imported_redactions, leave_behind};
 pub(crate) use self::redactions::{
-    keep_old_transaction, limiting_removals, precede_first_loss, reach_now, reaches_under,
+    keep_old_transaction, precede_first_loss, reach_now, reaches_under,
 };
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::{keep_removing_damaged_copies, keep_scrubbing};

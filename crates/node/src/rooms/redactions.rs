@@ -266,22 +266,6 @@ pub(crate) fn reaches_under(
     Ok(reaches)
 }
 
-/// The kicks and bans of their senders that limit some redactions, whether or not the state has them.
-pub(crate) fn limiting_removals(
-    room: &mut LiveRoom,
-    redactions: BTreeSet<Position>,
-) -> Result<BTreeSet<EventId>, JobError> {
-    let mut removals = BTreeSet::new();
-    for redactions in Vec::from_iter(redactions).chunks(ORDERED_AT_ONCE) {
-        let order = Order::by_descent(room, redactions.iter().copied());
-        for &event in redactions {
-            let limit = room.present().limiting_removal(event, |it| !order.is_after(it, event))?;
-            removals.extend(limit.map(|(removal, _)| room.id_at(removal)));
-        }
-    }
-    Ok(removals)
-}
-
 /// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
 /// left, been banned or been demoted when it arrived, on a branch that it does not build on.
 ///

@@ -1,7 +1,7 @@
 //! The feed, by which a member takes part in a room without holding its history.
 //!
-//! `docs/protocol/members.md` has the whole picture. The [`publisher`] is the resident's side, and the
-//! [`follower`] is the member's. A [`quiet`] room needs neither.
+//! `docs/protocol/members.md` has the whole picture. A [`lead`] proposes moves, a [`feeder`] passes them on, and the
+//! [`follower`] is the member's side. A [`quiet`] room needs none of them.
 
 mod ancestry;
 pub mod feeder;

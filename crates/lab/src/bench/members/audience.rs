@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use roomstate_certificate::Hash;
-use roomstate_certificate::frame::{self, Age};
-use roomstate_certificate::steps::Draft;
+use roomstate_certificate::marks::Word;
+use roomstate_certificate::{At, Hash, RoomRef};
 use roomstate_event::{EventId, SigningKey};
 use roomstate_federation::{ClientError, Response, escape};
-use roomstate_protocol::feed::wire::{Message, Messages, Subscription, Update};
+use roomstate_protocol::feed::updates::{Base, Message, Messages, Shared, Subscription};
 use roomstate_room::{Log, Position, Room};
 use tokio::runtime::Runtime;
 
@@ -26,9 +25,9 @@ pub struct Audience {
 
 #[derive(Default)]
 struct Heard {
-    updates: HashMap<Hash, Update>,
+    updates: HashMap<Hash, Shared>,
     by_subscriber: Vec<Vec<Hash>>,
-    largest_unmerged: usize,
+    largest_bytes: usize,
 }
 
 impl Audience {
@@ -36,19 +35,12 @@ impl Audience {
     pub fn gather(scene: &Scene, keys: &[SigningKey], most: usize) -> Result<Self> {
         let audience = Self { runtime: runtime()?, heard: Arc::default() };
         let heads = scene.get(scene.feeder(), "state?inline=false")?["heads"].take();
-        let held: Vec<EventId> = serde_json::from_value(heads)?;
+        let heads = Vec::from_iter(serde_json::from_value::<BTreeSet<EventId>>(heads)?);
         let [feeder, witnesses @ ..] = &scene.resident_keys;
         let witnesses = witnesses.iter().map(|key| key.server().into()).collect();
-        let subscription = Subscription {
-            join: held[0],
-            held,
-            witnesses,
-            threshold: 2,
-            since_ms: None,
-            can_rest: false,
-            follows_policy: false,
-        };
-        let path = format!("/_roomstate/v1/rooms/{}/feed", escape(&scene.room_id));
+        let (join, bases) = (heads[0], vec![Base { heads, events: Vec::new() }]);
+        let subscription = Subscription { join, bases, witnesses, threshold: 2 };
+        let path = format!("/_roomstate/v1/rooms/{}/updates", escape(&scene.room_id));
         for key in keys.iter().take_while(|_| audience.len() < most) {
             let _inside = audience.runtime.enter();
             let client = client(key, false)?;
@@ -70,14 +62,9 @@ impl Audience {
         self.heard.lock().by_subscriber.len()
     }
 
-    /// The size of the largest update that any has got: a frame with its certificate.
-    pub fn largest_frame(&self) -> usize {
-        let heard = self.heard.lock();
-        heard
-            .updates
-            .values()
-            .map(|it| it.to_bytes().len())
-            .fold(heard.largest_unmerged, usize::max)
+    /// The size of the largest update that any has got.
+    pub fn largest_update(&self) -> usize {
+        self.heard.lock().largest_bytes
     }
 
     /// Whether every update is true, and every subscriber has got each of the `wanted` events.
@@ -85,15 +72,13 @@ impl Audience {
         let (heard, create, mut events) =
             (self.heard.lock(), oracle.event_at(Position::FIRST)?, HashMap::new());
         for (hash, update) in &heard.updates {
-            let finding = Draft::from_bytes(&update.certificate)?.0.finding;
-            if oracle.finding(&finding.at)? != finding {
+            let statement = oracle.statement(&At::Heads(update.question.heads.clone()))?;
+            if !matches!(&update.own.answer.word, Word::Statement(it) if it.statement == statement)
+            {
                 return Ok(false);
             }
-            let claim = oracle.statement(&finding.at)?.claim;
-            let state_hash = finding.state_hash;
-            let context = frame::Context { create: &create, state_hash, age: Age::New };
-            let frame = frame::verify(&update.frame, context, claim.links())?;
-            events.insert(hash, Vec::from_iter(frame.events.iter().map(|event| event.pdu.id())));
+            let copies = update.copies(&RoomRef::of(&create))?;
+            events.insert(hash, Vec::from_iter(copies.iter().map(|event| event.id())));
         }
         Ok(HashSet::<_>::from_iter(&heard.by_subscriber).into_iter().all(|updates| {
             let got = BTreeSet::from_iter(updates.iter().flat_map(|hash| &events[hash]));
@@ -107,15 +92,12 @@ async fn listen(mut response: Response, heard: &Mutex<Heard>, number: usize) -> 
     loop {
         messages.push(&response.chunk().await?.context("the feed has ended")?);
         while let Some(message) = messages.pop()? {
-            if let Message::Unmerged(_, unmerged) = &message {
-                let largest = &mut heard.lock().largest_unmerged;
-                *largest = unmerged.to_bytes().len().max(*largest);
-            }
-            let Message::Update(_, update) = message else { continue };
-            let hash = Hash::of(&[&update.certificate, &update.frame]);
+            let Message::Update(update) = message else { continue };
+            let (hash, bytes) = (Hash::of(&[&update.shared.to_bytes()]), update.to_bytes().len());
             let mut heard = heard.lock();
+            heard.largest_bytes = heard.largest_bytes.max(bytes);
             heard.by_subscriber[number].push(hash);
-            heard.updates.entry(hash).or_insert(update);
+            heard.updates.entry(hash).or_insert(update.shared);
         }
     }
 }

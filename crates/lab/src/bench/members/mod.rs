@@ -15,8 +15,8 @@ use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use roomstate_certificate::At;
-use roomstate_certificate::frame::MAX_BYTES;
 use roomstate_event::EventId;
+use roomstate_protocol::feed::updates::MAX_BYTES;
 use roomstate_room::Room;
 use roomstate_store::FileLog;
 use serde_json::Value;
@@ -105,8 +105,8 @@ pub fn run(harbor: &Harbor, seed: u64, settings: &[String], report: &mut Report)
     bench.without_witnesses("quiet, witnesses down", QUIET, Fate::Reset)?;
     bench.heal(harbor)?;
     bench.footprint("after the heal")?;
-    let (largest, most) = (tap.largest_frame() as f64, Target::AtMost(MAX_BYTES as f64 / 1024.0));
-    bench.report.aim("the largest frame, with its certificate", largest / 1024.0, "KiB", most);
+    let (largest, most) = (tap.largest_update() as f64, Target::AtMost(MAX_BYTES as f64 / 1024.0));
+    bench.report.aim("the largest update", largest / 1024.0, "KiB", most);
     let held = oracle.len();
     catch_up(&mut oracle, &bench.scene.feeder().url, held)?;
     bench.check(&mut oracle)
