@@ -4,7 +4,6 @@ use roomstate_event::Pdu;
 use roomstate_event::codec::DecodeError;
 use roomstate_trie::Hash;
 
-use crate::frame::{SealedEvent, UncheckedSignatures};
 use crate::wire::{Decoder, Encoder};
 use crate::{Invalid, RoomRef};
 
@@ -27,6 +26,11 @@ pub struct JudgedEvent {
     /// The signatures that it came with.
     pub signatures: UncheckedSignatures,
 }
+
+/// An event's signatures, as a resident has given them. Nothing proves them, so they are kept apart
+/// from the event, and serve only to [pass it on](JudgedEvent::signed_copy).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct UncheckedSignatures(Vec<(String, String, [u8; 64])>);
 
 impl JudgedEvent {
     /// An event that is not shown, from any copy of it.
@@ -64,9 +68,79 @@ impl JudgedEvent {
     }
 }
 
-impl From<SealedEvent> for JudgedEvent {
-    fn from(SealedEvent { pdu, record, is_shown, signatures }: SealedEvent) -> Self {
-        let (is_accepted, state_hash) = (record.accepted, record.before.state);
-        Self { pdu, is_accepted, state_hash, is_shown, signatures }
+impl UncheckedSignatures {
+    /// Those of a copy.
+    pub fn of(copy: &Pdu) -> Self {
+        Self(copy.signatures().map(|it| (it.server.into(), it.key_id.into(), *it.bytes)).collect())
+    }
+
+    /// Whether there are none, as for an event that an earlier version has stored.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The event with them, unless they make it too large to be read, as those of a padded redacted copy could.
+    fn added_to(&self, pdu: &Pdu) -> Pdu {
+        let sign = |copy: Pdu, (server, key_id, bytes): &(String, String, _)| {
+            copy.with_signature(server, key_id, *bytes)
+        };
+        let copy = self.0.iter().fold(pdu.clone(), sign);
+        if copy.check_size().is_ok() { copy } else { pdu.clone() }
+    }
+}
+
+/// Whether an event is judged as a message. A redaction erases whether or not it has a state key.
+pub fn is_message(pdu: &Pdu) -> bool {
+    pdu.state_key().is_none() || pdu.redacts().is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{RoomVersion, SigningKey, Template};
+
+    use super::*;
+    use crate::{Record, Roots};
+
+    #[test]
+    fn an_event_is_read_back_as_this_format_or_an_earlier_one_has_stored_it() {
+        let create = Template {
+            room_id: "!room:a".into(),
+            sender: "@me:a".into(),
+            event_type: "m.room.create".into(),
+            state_key: Some(String::new()),
+            content: r#"{"room_version":"11"}"#.into(),
+            ..Template::default()
+        };
+        let key = SigningKey::from_seed("a", "ed25519:1", [1; 32]);
+        let (copy, state) = (create.build(RoomVersion::V11).unwrap().sign(&key), Hash([7; 32]));
+        for (accepted, is_shown) in [(true, true), (true, false), (false, false)] {
+            let before = Roots { state, closure: Hash::EMPTY, entries: 0 };
+            let (key, height, depth, power_levels, skip, prev, auth) = Default::default();
+            let id = copy.id();
+            let mut earlier = Encoder::after(vec![is_shown.into()]);
+            earlier.event(&copy);
+            earlier.record(&Record {
+                id,
+                accepted,
+                before,
+                key,
+                height,
+                depth,
+                power_levels,
+                skip,
+                prev,
+                auth,
+            });
+            let event = JudgedEvent { is_shown, ..JudgedEvent::new(copy.clone(), state, accepted) };
+            for bytes in [earlier.out, event.to_bytes()] {
+                let read = JudgedEvent::from_bytes(&bytes, &RoomRef::of(&copy)).unwrap();
+                assert_eq!(
+                    (read.is_accepted, read.is_shown, read.state_hash),
+                    (accepted, is_shown, state)
+                );
+                assert_eq!(read.signed_copy().to_json(), copy.to_json());
+                assert_eq!(read.pdu.signatures().len(), 0);
+            }
+        }
     }
 }

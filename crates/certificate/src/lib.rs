@@ -10,7 +10,6 @@ mod authorship;
 pub mod chunk;
 mod conviction;
 mod finding;
-pub mod frame;
 pub mod history;
 mod index;
 mod invalid;
@@ -18,7 +17,6 @@ mod join_proof;
 mod judged;
 pub mod marks;
 mod note;
-mod seals;
 mod statement;
 pub mod steps;
 mod trust;
@@ -32,11 +30,10 @@ pub use finding::{At, Basis, Finding, MAX_HEADS, Verified};
 pub use index::StateIndex;
 pub use invalid::Invalid;
 pub use join_proof::{JoinProof, is_state};
-pub use judged::JudgedEvent;
+pub use judged::{JudgedEvent, UncheckedSignatures, is_message};
 pub use note::OriginNote;
 pub use roomstate_resolve::{Link, Record, Roots};
 pub use roomstate_trie::{Hash, Path};
-pub use seals::{MAX_SEALS, Seals, SealsSignature};
 pub use statement::{
     Claim, Freshness, Signature, Signed, Statement, StatementSignature, Testimony,
 };

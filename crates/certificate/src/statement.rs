@@ -95,8 +95,8 @@ pub(crate) enum Purpose {
     Statement,
     Certificate,
     OriginNote,
-    Seals,
-    Attestation,
+    // Earlier versions have signed with purpose 3.
+    Attestation = 4,
     Marks,
 }
 

@@ -16,9 +16,7 @@ mod wrong_room;
 pub use self::certificate::{Conditional, prove};
 pub use self::contents::{Case, Draft};
 pub use self::fraud::{Accusation, check_fraud, check_fraud_within, prove_fraud, room_of_fraud};
-pub(crate) use self::partial::reading::Tries;
 pub use self::plan::{Anchor, Plan};
-pub(crate) use self::transcript::Recorder;
 pub use self::transcript::{Cited, Source, Transcript, TrieLeaf, TrieNode};
 pub use self::wrong_room::prove_wrong_room;
 

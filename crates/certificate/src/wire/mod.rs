@@ -47,10 +47,9 @@ pub enum Kind {
     Testimony,
     /// A fraud proof against a statement that puts an event under another room's create event.
     WrongRoom,
-    /// New events with their records, for a member.
-    Frame,
+    // Earlier versions have used kind 8.
     /// A signed state that rests on other servers' word.
-    Attestation,
+    Attestation = 9,
     /// A proposed move of a member's heads.
     MarksQuestion,
     /// A witness's signed answer to that.
@@ -61,7 +60,7 @@ impl Kind {
     /// How many bytes tell the kind.
     pub const PREFIX: usize = 6;
 
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 11] = [
         Self::History,
         Self::Checkpoint,
         Self::Witnesses,
@@ -70,7 +69,6 @@ impl Kind {
         Self::Statement,
         Self::Testimony,
         Self::WrongRoom,
-        Self::Frame,
         Self::Attestation,
         Self::MarksQuestion,
         Self::Marks,
@@ -82,7 +80,9 @@ impl Kind {
         require(input.array()? == MAGIC, "not in version 1 of roomstate's format")?;
         match input.byte()? {
             RULE_SET => {
-                Ok(*Self::ALL.get(usize::from(input.byte()?)).ok_or(DecodeError("unknown kind"))?)
+                let number = input.byte()?;
+                let kind = Self::ALL.into_iter().find(|&it| it as u8 == number);
+                Ok(kind.ok_or(DecodeError("unknown kind"))?)
             }
             other => Err(Invalid::OtherRuleSet(other)),
         }

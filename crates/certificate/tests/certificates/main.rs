@@ -7,7 +7,6 @@ mod costly;
 mod disputes;
 mod encodings;
 mod events;
-mod frames;
 mod framing;
 mod honest;
 mod invites;

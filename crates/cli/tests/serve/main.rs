@@ -50,6 +50,7 @@ mod members;
 mod misfeeding;
 mod notaries;
 mod odd_inputs;
+mod old_events;
 mod operating;
 mod parking;
 mod patience;

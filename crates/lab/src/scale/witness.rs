@@ -86,7 +86,7 @@ async fn answer(
     world.network.charge(witness, costs::STATEMENT + room.resolve(&events, &indices));
     let signature = signature(world, witness, room.freshness(now, &events, &indices));
     let signed = Signed { statement: statement(world, witness, heads), signature };
-    Ok(WitnessReply { signed, behind: 0, unix_ms: now.unix_ms as u64, unmerged: None })
+    Ok(WitnessReply { signed, behind: 0, unix_ms: now.unix_ms as u64 })
 }
 
 /// Nobody checks a signature here, so none is made.

@@ -12,7 +12,7 @@ use roomstate_federation::{ClientAddress, MatrixError, Signed};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::feed::wire::MAX_JUDGED;
-use roomstate_protocol::witness::{self, MAX_QUESTION_HEADS};
+use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::moves::{Descent, Walk};
 use roomstate_room::{Position, StateId};
 use tokio::time::timeout;
@@ -91,8 +91,7 @@ async fn word(
     question: &Question,
     asker: ClientAddress,
 ) -> Result<Word, JobError> {
-    let heads = witness::Question::Feed { heads: question.heads.clone(), unmerged: Vec::new() };
-    Ok(Word::Statement(feeds.witness.answer(room, heads, asker).await?.signed))
+    Ok(Word::Statement(feeds.witness.answer_for_feed(room, question.heads.clone(), asker).await?))
 }
 
 /// If the word is slow, the heads may be missing, and are pulled from their `holder`.

@@ -3,7 +3,7 @@
 use std::io;
 
 use roomstate_certificate::JudgedEvent;
-use roomstate_certificate::frame::UncheckedSignatures;
+use roomstate_certificate::UncheckedSignatures;
 use roomstate_event::EventId;
 use roomstate_store::Database;
 

@@ -106,16 +106,8 @@ impl Inner {
         witness: ServerName,
         question: &Question,
     ) -> Result<SignedAnswer, ClientError> {
-        let request = self.marks_request(&witness, question).timeout(TIMERS.feed.member_stale);
-        let bad = |error: &dyn ToString| ClientError::BadResponse(error.to_string());
-        let signed = SignedAnswer::from_bytes(&request.send().await?.bytes().await?)
-            .map_err(|it| bad(&it))?;
-        if signed.signature.server != *witness {
-            return Err(bad(&"its answer is not the one that was asked for"));
-        }
-        self.policy.client.obtain_key(&witness, &signed.signature.key_id).await;
-        signed.check(question, &self.policy.keys(), &[]).map_err(|it| bad(&it))?;
-        Ok(signed)
+        let path = room_path(self.create.room_id(), "marks");
+        self.policy.client.ask_marks(&witness, path, question, TIMERS.feed.member_stale).await
     }
 
     fn count_marks(

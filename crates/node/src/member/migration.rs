@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
-use roomstate_certificate::frame::is_message;
+use roomstate_certificate::is_message;
 use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::view::Entry as Marked;
 use roomstate_store::Database;

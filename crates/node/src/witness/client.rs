@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
 use roomstate_certificate::marks::{self, SignedAnswer};
-use roomstate_certificate::{At, JoinProof, Policy, Seals, Signed, Statement, StatementSignature};
+use roomstate_certificate::{At, JoinProof, Policy, Signed, Statement, StatementSignature};
 use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, Request, escape, now};
 use roomstate_protocol::witness::{
@@ -77,34 +77,6 @@ impl WitnessClient {
         }
     }
 
-    /// Asks one witness, once. The reply is about the right events and bears that witness's good
-    /// signature, but it may be a lie.
-    pub async fn ask(
-        &self,
-        witness: &ServerName,
-        inquiry: Inquiry<'_>,
-    ) -> Result<WitnessReply, ClientError> {
-        self.ask_question(inquiry.at.clone().into(), witness, inquiry).await
-    }
-
-    /// Like [`ask`](Self::ask), about a feed's heads. If the reply has a signature on the
-    /// `unmerged` events, that has been checked too.
-    pub async fn ask_for_feed(
-        &self,
-        witness: &ServerName,
-        inquiry: Inquiry<'_>,
-        unmerged: &Seals,
-    ) -> Result<WitnessReply, ClientError> {
-        let ids = unmerged.links.iter().map(|link| link.id).collect();
-        let question = Question::Feed { heads: inquiry.at.events().into(), unmerged: ids };
-        let mut reply = self.ask_question(question, witness, inquiry).await?;
-        let keys = self.keys_of([witness.as_str()]);
-        reply
-            .unmerged
-            .take_if(|it| it.signature.server != *witness || unmerged.check(it, &keys).is_err());
-        Ok(reply)
-    }
-
     /// Posts a question about a move to one witness. The answer bears its good signature, but may be a lie.
     pub(crate) async fn ask_marks(
         &self,
@@ -133,14 +105,16 @@ impl WitnessClient {
         signed.check(question, &self.keys_of([witness]), &[]).map(drop).map_err(bad_response)
     }
 
-    async fn ask_question(
+    /// Asks one witness, once. The reply is about the right events and bears that witness's good
+    /// signature, but it may be a lie.
+    pub async fn ask(
         &self,
-        question: Question,
         witness: &ServerName,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
         let asked = now().time;
-        let (bytes, received) = (self.send(witness, "statement", question, inquiry).await?, now());
+        let (bytes, received) =
+            (self.send(witness, "statement", inquiry.at.clone().into(), inquiry).await?, now());
 
         let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
         let signature = &reply.signed.signature;

@@ -4,9 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roomstate_certificate::{
-    At, Freshness, MAX_SEALS, SealsSignature, Signed, SignedAttestation, Statement,
-};
+use roomstate_certificate::{At, Freshness, Signed, SignedAttestation, Statement};
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now};
 use roomstate_protocol::admission::Sender;
@@ -79,24 +77,34 @@ impl Witness {
         question: Question,
         asker: ClientAddress,
     ) -> Result<WitnessReply, JobError> {
+        self.reply(room, (question.into(), false), asker).await
+    }
+
+    /// The statement on a feed's heads. No join waits for those, so a large merge may be refused.
+    pub async fn answer_for_feed(
+        &self,
+        room: &RoomHandle,
+        heads: Vec<EventId>,
+        asker: ClientAddress,
+    ) -> Result<Signed, JobError> {
+        Ok(self.reply(room, (At::heads(heads), true), asker).await?.signed)
+    }
+
+    async fn reply(
+        &self,
+        room: &RoomHandle,
+        (at, is_for_feed): (At, bool),
+        asker: ClientAddress,
+    ) -> Result<WitnessReply, JobError> {
         let (_place, payer) = self.admit(asker)?;
-        let unmerged = match &question {
-            Question::Feed { unmerged, .. } => Some(unmerged.clone()),
-            Question::Event(_) | Question::Heads(_) => None,
-        };
         let Observation { statement, freshness, behind, unix_ms, .. } =
-            self.observe_for(payer, room, question.into(), unmerged.is_some()).await?;
+            self.observe_for(payer, room, at, is_for_feed).await?;
         // A witness in demand turns readers of history away, and anybody can ask it. So only
         // questions like a newcomer's count.
         if behind < BEHIND_WINDOW && room.summary().is_large() {
             self.0.load.lock().note_question(now().time);
         }
-        Ok(WitnessReply {
-            unmerged: self.sign_seals(room, unmerged.unwrap_or_default()).await?.map(Box::new),
-            signed: self.sign(statement, freshness),
-            behind,
-            unix_ms,
-        })
+        Ok(WitnessReply { signed: self.sign(statement, freshness), behind, unix_ms })
     }
 
     /// Signs the state after `heads` with its sources. `None` if that state is resolved.
@@ -127,24 +135,6 @@ impl Witness {
         let place = self.0.questions.try_acquire();
         let place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
         Ok((place, asker.0.map(|address| asker.sender(&address.to_string()))))
-    }
-
-    /// Signs the seals of those of these events that the room has resolved, if any are named.
-    async fn sign_seals(
-        &self,
-        room: &RoomHandle,
-        mut ids: Vec<EventId>,
-    ) -> Result<Option<SealsSignature>, JobError> {
-        if ids.is_empty() {
-            return Ok(None);
-        }
-        ids.truncate(MAX_SEALS);
-        let look_up = move |room: &mut LiveRoom| {
-            room.require_may_witness()?;
-            Ok(Vec::from_iter(ids.iter().map(|id| room.link(id))))
-        };
-        let links = room.run(Priority::Feed, look_up).await?;
-        Ok(Some(SealsSignature::new(room.create().id(), &links, &self.0.key)))
     }
 
     /// Signs what this server has computed. Newcomers that come together share one signature.

@@ -1,6 +1,6 @@
 //! What is said to and by a witness. `docs/protocol/joining.md` lists the endpoints.
 
-use roomstate_certificate::{At, Invalid, SealsSignature, Signed, Testimony};
+use roomstate_certificate::{At, Invalid, Signed, Testimony};
 use roomstate_event::EventId;
 use roomstate_event::codec::{Reader, Write};
 use roomstate_room::Dispute;
@@ -22,13 +22,6 @@ pub enum Question {
     Event(EventId),
     /// What do the states after these events resolve to?
     Heads(Vec<EventId>),
-    /// The same for a feed's heads. No join waits for those, so the witness may refuse a large merge.
-    Feed {
-        /// The heads.
-        heads: Vec<EventId>,
-        /// Other forward extremities, of which the witness signs the seals that it has.
-        unmerged: Vec<EventId>,
-    },
 }
 
 /// A witness's answer.
@@ -41,15 +34,13 @@ pub struct WitnessReply {
     pub behind: usize,
     /// What its clock showed as it replied.
     pub unix_ms: u64,
-    /// Its signature on the `unmerged` events of a [feed's question](Question::Feed), if it had any.
-    pub unmerged: Option<Box<SealsSignature>>,
 }
 
 impl From<Question> for At {
     fn from(question: Question) -> Self {
         match question {
             Question::Event(id) => Self::Event(id),
-            Question::Heads(heads) | Question::Feed { heads, .. } => Self::heads(heads),
+            Question::Heads(heads) => Self::heads(heads),
         }
     }
 }
@@ -64,13 +55,12 @@ impl From<At> for Question {
 }
 
 impl WitnessReply {
-    /// `behind` and `unix_ms` as varints, `unmerged` as a list, and the signed statement.
+    /// `behind` and `unix_ms` as varints, a zero, and the signed statement.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Vec::new();
         out.put_varint(self.behind as u64);
         out.put_varint(self.unix_ms);
-        out.put_varint(self.unmerged.is_some().into());
-        self.unmerged.iter().for_each(|signature| signature.write(&mut out));
+        out.put_varint(0);
         out.extend(self.signed.to_bytes());
         out
     }
@@ -79,10 +69,8 @@ impl WitnessReply {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
         let mut input = Reader::new(bytes);
         let (behind, unix_ms) = (input.varint()? as usize, input.varint()?);
-        let unmerged = (input.count(1)? == 1)
-            .then(|| SealsSignature::read(&mut input).map(Box::new))
-            .transpose()?;
-        Ok(Self { behind, unix_ms, unmerged, signed: Signed::from_bytes(input.rest())? })
+        input.count(0)?;
+        Ok(Self { behind, unix_ms, signed: Signed::from_bytes(input.rest())? })
     }
 }
 

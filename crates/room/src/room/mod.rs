@@ -3,6 +3,7 @@
 mod after_redaction;
 mod ancient;
 mod assuming;
+mod between;
 mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;

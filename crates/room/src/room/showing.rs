@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use roomstate_certificate::JudgedEvent;
+use roomstate_certificate::{JudgedEvent, is_message};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Event, History, World};
 use roomstate_rules::{Key, Membership, check};
@@ -63,8 +63,6 @@ fn standing(
     (event, pdu): (Event, &Pdu),
     age: Age,
 ) -> Standing {
-    // A redaction erases whether or not it has a state key.
-    let is_message = pdu.state_key().is_none() || pdu.redacts().is_some();
     let member = entry(history.sender_at(event));
     let membership = member.and_then(|it| history.auth_fields_at(it).membership());
     let (entry_or_create, fields) = (
@@ -77,7 +75,7 @@ fn standing(
         })
         .is_ok()
     };
-    match (age, is_message, member) {
+    match (age, is_message(pdu), member) {
         (Age::Old, false, _) => Standing::Allowed,
         (Age::New, true, None) => Standing::Forbidden,
         (Age::New, true, Some(member)) if membership != Some(Membership::Join) => {

@@ -7,7 +7,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use roomstate_certificate::At;
-use roomstate_certificate::frame::Age;
 use roomstate_event::{EventId, Pdu, SigningKey, Template};
 use roomstate_resolve::{state_hash, state_path};
 use roomstate_room::assumed::{
@@ -489,7 +488,6 @@ fn assert_all_true(seed: u64, room: &mut TestRoom, events: &[Pdu], reference: &R
                 room.statement(&At::Heads(vec![id])).err(),
                 room.finding(&At::Event(id)).err(),
                 room.record(&id).err(),
-                room.pack_frame(&[events[0].id()], vec![event.clone()], Age::Old).err(),
             ];
             assert!(
                 refusals.iter().all(|it| matches!(it, Some(RoomError::Assumed(_)))),

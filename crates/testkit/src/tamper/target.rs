@@ -4,7 +4,6 @@
 
 use anyhow::{Result, bail};
 use roomstate_certificate::chunk::{self, Range};
-use roomstate_certificate::frame::{self, Age, SealedEvent};
 use roomstate_certificate::steps::{Anchor, Draft};
 use roomstate_certificate::{
     At, Checkpoint, Claim, Finding, Invalid, Kind, OriginNote, Policy, Signed, Statement,
@@ -29,9 +28,6 @@ pub struct Target {
     statements: Vec<Statement>,
     /// Ranges of the state, each with its events in order.
     ranges: Vec<(Range, Vec<EventId>)>,
-    create: Pdu,
-    /// The ancestors of the place, as a member whose heads are its parents would show them.
-    timeline: Vec<SealedEvent>,
     keys: Keys,
     policy: Policy,
     checkpoint: Checkpoint,
@@ -60,8 +56,6 @@ impl Target {
             truth: room.finding(&at)?,
             statements: vec![room.statement(&at)?, parents],
             ranges: Vec::new(),
-            create: pdus[0].clone(),
-            timeline: Vec::new(),
             keys,
             policy: Policy::new([WITNESS.into()], 1).map_err(anyhow::Error::msg)?,
             checkpoint: Checkpoint { create: room.create_id(), seals },
@@ -70,7 +64,6 @@ impl Target {
         target.add_steps(&mut room, merge, &witness)?;
         target.add_histories(&mut room, &pdus)?;
         target.add_chunks(&mut room)?;
-        target.add_frames(&mut room, merge.prev_events())?;
         target.add_disputes(&mut room, merge)?;
         Ok(target)
     }
@@ -102,7 +95,6 @@ impl Target {
             }
             Kind::Chunk => self.check_chunk(bytes)?,
             Kind::Statement => self.check_signed(&Signed::from_bytes(bytes)?)?,
-            Kind::Frame => self.check_frame(bytes)?,
             Kind::Attestation => return Err(Invalid::NoSuchTrust("assumed")),
             Kind::MarksQuestion | Kind::Marks => return Err(Invalid::NoSuchTrust("marks")),
             Kind::Testimony => self.check_signed(&Testimony::from_bytes(bytes)?.signed())?,
@@ -131,25 +123,6 @@ impl Target {
             {
                 assert!(events.iter().map(Pdu::id).eq(truth.iter().copied()));
                 outcome = Ok(());
-            }
-        }
-        outcome
-    }
-
-    /// A frame may leave events out or blank them. A shorter one may also hide more. A member only passes
-    /// the signatures on, so other ones fail here as they would at the server that gets them.
-    fn check_frame(&self, bytes: &[u8]) -> Result<(), Invalid> {
-        let (create, state_hash) = (&self.create, self.truth.state_hash);
-        let context = frame::Context { create, state_hash, age: Age::New };
-        let mut outcome = Ok(());
-        for event in frame::verify(bytes, context, &self.checkpoint.seals)?.events {
-            let truth = self.timeline.iter().find(|it| it.pdu.id() == event.pdu.id());
-            let truth = truth.expect("the frame has an invented event");
-            assert_eq!(event.record.seal(), truth.record.seal());
-            assert!(!event.pdu.is_whole() || event.pdu.content() == truth.pdu.content());
-            assert!(truth.is_shown || !event.is_shown);
-            if event.signatures != truth.signatures {
-                outcome = Err(Invalid::WrongAnswer);
             }
         }
         outcome
@@ -230,18 +203,6 @@ impl Target {
             self.ranges.push((range, events.iter().map(Pdu::id).collect()));
             self.specimens.push(bytes);
         }
-        Ok(())
-    }
-
-    fn add_frames(&mut self, room: &mut Room<MemoryLog>, heads: &[EventId]) -> Result<()> {
-        let positions = room.events_between(heads, &[], usize::MAX, usize::MAX).into_iter();
-        let mut events = positions.map(|it| room.event_at(it)).collect::<Result<Vec<_>, _>>()?;
-        for count in [0, 8] {
-            let newest = events.iter().take(count).cloned().collect();
-            self.specimens.push(room.pack_frame(heads, newest, Age::New)?);
-        }
-        events.reverse();
-        self.timeline = room.judge_frame(heads, &events, Age::New)?;
         Ok(())
     }
 

@@ -214,7 +214,7 @@ impl World {
                         .then_some(())
                         .ok_or(Failure::TimedOut)?;
                     let signed = signed(&witness, statement(parent, script.lies), until_ms);
-                    Ok(WitnessReply { signed, behind: 0, unix_ms: now_ms, unmerged: None })
+                    Ok(WitnessReply { signed, behind: 0, unix_ms: now_ms })
                 });
                 vec![(wait, Input::Reply(witness, at, reply))]
             }

@@ -3,7 +3,6 @@
 mod chunks;
 mod citers;
 mod dispute;
-mod frames;
 mod history;
 mod oracle;
 mod packed;
@@ -85,14 +84,7 @@ impl<L: Log> Room<L> {
 
     /// What an event's seal is the hash of.
     pub fn record(&mut self, id: &EventId) -> Result<Record, RoomError> {
-        self.sealed(id)?;
-        self.local_record(id)
-    }
-
-    /// The same for an assumed event too. Its seals depend on this server's assumptions, and must not
-    /// leave it.
-    fn local_record(&mut self, id: &EventId) -> Result<Record, RoomError> {
-        let event = self.resolved(id)?;
+        let event = self.sealed(id)?;
         let before = self.read_again(event)?.0.roots;
         Ok(self.dag.record(event, before))
     }

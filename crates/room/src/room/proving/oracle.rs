@@ -18,7 +18,6 @@ pub struct Oracle<'a, L> {
     pub disputed: Option<Record>,
     /// The nodes that may be asked for next. A room does not index its nodes by hash.
     places: HashMap<Hash, NodeAddress>,
-    follows_records: bool,
     /// What the prover may still open.
     pub(super) allowance: Allowance,
     search: Search,
@@ -39,7 +38,6 @@ impl<'a, L: Log> Oracle<'a, L> {
             room,
             disputed: None,
             places: HashMap::new(),
-            follows_records: true,
             allowance: Budget::UNLIMITED.allowance(),
             search: Search::default(),
             failure: None,
@@ -57,13 +55,6 @@ impl<'a, L: Log> Oracle<'a, L> {
             self.note_roots(state, roots);
         }
         Ok(())
-    }
-
-    /// Gets ready to be asked for the nodes of this state alone. The records that are read then
-    /// lead to no other, although an older state may have the same root.
-    pub fn read_only_from(&mut self, state: StateId, roots: &Roots) {
-        self.note_roots(state, roots);
-        self.follows_records = false;
     }
 
     /// What the prover made, unless the room failed it.
@@ -105,14 +96,9 @@ impl<L: Log> Source for Oracle<'_, L> {
         }
         let spent = self.allowance.spend(1, 0);
         self.noting_failure(spent)?;
-        let read = match self.follows_records {
-            true => self.room.record(id),
-            false => self.room.local_record(id),
-        };
+        let read = self.room.record(id);
         let record = self.noting_failure(read)?;
-        if self.follows_records {
-            self.note_roots(self.room.state_before(id).ok()?, &record.before);
-        }
+        self.note_roots(self.room.state_before(id).ok()?, &record.before);
         Some(record)
     }
 

@@ -1,12 +1,8 @@
-//! Frames for members: which events one lacks, and the proof of them.
+//! The events that lie between two sets of heads.
 
-use roomstate_certificate::Invalid;
-use roomstate_certificate::frame::{self, Age, Context, SealedEvent};
-use roomstate_certificate::steps::Source;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::EventId;
 
-use super::oracle::Oracle;
-use crate::{Log, Position, Room, RoomError};
+use crate::{Log, Position, Room};
 
 /// How an event was reached by [`Room::events_between`]. Being held wins over being wanted.
 const WANTED: u8 = 1;
@@ -60,53 +56,6 @@ impl<L: Log> Room<L> {
             distance += 1;
         }
         found
-    }
-
-    /// Packs a frame of resolved events, judged against the state after `heads`. The events are
-    /// given with the newest first, and the oldest are left out if the frame would be too large.
-    pub fn pack_frame(
-        &mut self,
-        heads: &[EventId],
-        mut events: Vec<Pdu>,
-        age: Age,
-    ) -> Result<Vec<u8>, RoomError> {
-        events.truncate(frame::MAX_EVENTS);
-        self.require_sealed(&Vec::from_iter(events.iter().map(Pdu::id).chain(heads.to_vec())))?;
-        events.reverse();
-        let mut events = &events[..];
-        loop {
-            let packed =
-                self.under_state(heads, age, |context, it| frame::pack(context, events, it))?;
-            if packed.len() <= frame::MAX_BYTES || events.is_empty() {
-                return Ok(packed);
-            }
-            events = &events[events.len().div_ceil(4)..];
-        }
-    }
-
-    /// Resolved events as a member would show them, if `heads` were its own.
-    pub fn judge_frame(
-        &mut self,
-        heads: &[EventId],
-        events: &[Pdu],
-        age: Age,
-    ) -> Result<Vec<SealedEvent>, RoomError> {
-        Ok(self
-            .under_state(heads, age, |context, it| frame::judge_locally(context, events, it))?
-            .events)
-    }
-
-    fn under_state<T>(
-        &mut self,
-        heads: &[EventId],
-        age: Age,
-        work: impl FnOnce(Context, &mut dyn Source) -> Result<T, Invalid>,
-    ) -> Result<T, RoomError> {
-        let (create, roots) = (self.event_at(Position::FIRST)?, self.roots_after(heads)?);
-        let (state, mut oracle) = (self.state_after(heads)?, Oracle::new(self));
-        oracle.read_only_from(state, &roots);
-        let outcome = work(Context { create: &create, state_hash: roots.state, age }, &mut oracle);
-        oracle.finish(outcome)
     }
 }
 
