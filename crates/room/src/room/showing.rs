@@ -77,7 +77,10 @@ fn standing(
     };
     match (age, is_message(pdu), member) {
         (Age::Old, false, _) => Standing::Allowed,
-        (Age::New, true, None) => Standing::Forbidden,
+        // What a user has said stays when a reset drops that user's entry, but it erases nothing.
+        // `Room::forbidding` tells whether a mute or a join rule hides it.
+        (Age::New, true, None) if pdu.event_type() == "m.room.redaction" => Standing::Forbidden,
+        (Age::New, true, None) => Standing::Allowed,
         (Age::New, true, Some(member)) if membership != Some(Membership::Join) => {
             Standing::ForbiddenBy(member)
         }

@@ -107,3 +107,24 @@ fn an_old_message_of_a_user_who_is_banned_now_is_hidden() {
     let late = message_of_bob(&mut script, join, "late");
     assert_eq!(shown(&mut script, &[ban, late], ban, Age::Old), [].into());
 }
+
+#[test]
+fn a_message_stays_although_its_sender_has_no_entry_and_a_redaction_does_not() {
+    let mut script = Script::new(RoomVersion::V11);
+    let without_bob = script.add(script.state(ALICE, "m.room.topic", "", json!({})));
+    let join = script.join(BOB);
+    let said = message_of_bob(&mut script, join, "hello");
+    let redaction = script.add(Template {
+        sender: BOB.into(),
+        event_type: "m.room.redaction".into(),
+        content: json!({"redacts": said}).to_string(),
+        ..script.message(&[said])
+    });
+    let room = &mut script.fixture.room;
+    let positions = [said, redaction].map(|it| room.position(&it).unwrap());
+    let events = room.judge_stretch(&[without_bob], &positions, Age::New).unwrap();
+    assert_eq!(
+        Vec::from_iter(events.iter().map(|it| (it.is_accepted, it.is_shown))),
+        [(true, true), (true, false)]
+    );
+}
