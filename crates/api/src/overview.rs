@@ -8,6 +8,7 @@ use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use roomstate_node::feed::RoundsStatus;
 pub use roomstate_node::intake::ParkedOverview;
 pub use roomstate_node::member::MemberStatus;
 pub use roomstate_node::rooms::{Heard, StateReset, UndoneEntry};
@@ -104,6 +105,9 @@ pub struct RoomOverview {
     pub resolved: usize,
     /// Events that wait for ancestors.
     pub waiting: usize,
+    /// Its part in the rounds that feed members. Null if it has none.
+    #[serde(default)]
+    pub rounds: Option<RoundsStatus>,
     /// Null if the room is loading, or busy for more than three seconds.
     pub detail: Option<RoomDetail>,
 }

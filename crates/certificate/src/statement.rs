@@ -98,6 +98,7 @@ pub(crate) enum Purpose {
     // Earlier versions have signed with purpose 3.
     Attestation = 4,
     Marks,
+    Batch,
 }
 
 impl Statement {
@@ -274,6 +275,16 @@ impl StatementSignature {
 }
 
 impl Signature {
+    /// A lead's signature on a batch of shared rounds, in the room that `create` began.
+    pub fn of_batch(create: EventId, batch: Hash, key: &SigningKey) -> Self {
+        Self::new(key, Purpose::Batch, Hash::of(&[create.as_bytes(), &batch.0]))
+    }
+
+    /// Whether it is such a signature.
+    pub fn covers_batch(&self, create: EventId, batch: Hash, keys: &Keys) -> bool {
+        self.check(keys, Purpose::Batch, Hash::of(&[create.as_bytes(), &batch.0])).is_ok()
+    }
+
     pub(crate) fn new(key: &SigningKey, purpose: Purpose, digest: Hash) -> Self {
         let (server, key_id) = (key.server(), key.key_id());
         Self {
@@ -303,7 +314,8 @@ impl Signature {
         keys.signer(signature, &message(purpose, &self.server, &self.key_id, digest)).copied()
     }
 
-    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+    /// Appends its encoding.
+    pub fn write(&self, out: &mut Vec<u8>) {
         out.put_str(&self.server);
         out.put_str(&self.key_id);
         out.extend_from_slice(&self.bytes);
@@ -314,7 +326,7 @@ impl Signature {
     }
 
     /// Reads a signature after which nothing may follow.
-    pub(crate) fn read_last(input: &mut Reader) -> Result<Self, DecodeError> {
+    pub fn read_last(input: &mut Reader) -> Result<Self, DecodeError> {
         let signature = Self::read(input)?;
         input.finish().map(|()| signature)
     }

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use console::style;
 use roomstate_api::overview::{
     Heard, JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
+    RoundsStatus,
 };
 use roomstate_event::RoomId;
 use roomstate_node::Standing;
@@ -171,6 +172,7 @@ impl Report {
         if room.waiting > 0 {
             write!(f, ", {}", style(format!("{} waiting", room.waiting)).yellow())?;
         }
+        room.rounds.iter().try_for_each(|it| rounds(f, it))?;
         let Some(detail) = &room.detail else {
             return write!(f, "\n    busy, or being read from disk");
         };
@@ -265,6 +267,28 @@ impl Report {
         let others = self.agreement.get(&room.room_id).into_iter().flatten();
         others.into_iter().try_for_each(|other| agreement(f, other, room.resolved))
     }
+}
+
+fn rounds(f: &mut Formatter<'_>, it: &RoundsStatus) -> fmt::Result {
+    match (&it.lead, &it.parents[..]) {
+        (Some(lead), [parent, ..]) if parent == lead => {
+            write!(f, "\n    follows the rounds of {}", Printable(lead))?
+        }
+        (Some(lead), [parent, ..]) => write!(
+            f,
+            "\n    follows the rounds of {}, through {}",
+            Printable(lead),
+            Printable(parent)
+        )?,
+        _ if it.followers > 0 => {
+            write!(f, "\n    leads the rounds of {}", Count(it.followers as usize, "other feeder"))?
+        }
+        _ => return Ok(()),
+    }
+    if it.children > 0 {
+        write!(f, ", and sends them to {}", Count(it.children, "resident"))?;
+    }
+    Ok(())
 }
 
 fn agreement(f: &mut Formatter<'_>, other: &ServerAgreement, ours: usize) -> fmt::Result {

@@ -69,6 +69,16 @@ metrics! {
     pub witness_questions: ByOutcome,
     /// Questions put to witnesses for members.
     pub(crate) feed_questions: Counter,
+    /// Rounds of other leads that this server's members were fed from.
+    pub(crate) shared_rounds: Counter,
+    /// Bytes of rounds sent to other residents.
+    pub(crate) relayed_bytes: Counter,
+    /// Leads that this server has left, by reason.
+    pub(crate) leads_left: Family<[(&'static str, &'static str); 1], Counter>,
+    /// Streams of rounds to other residents.
+    pub round_streams: Gauge,
+    /// Rooms in which this server follows another's rounds.
+    pub rooms_with_other_lead: Gauge,
     /// Bytes of feeds and pages read as a member.
     pub(crate) feed_bytes: Counter,
     /// Rooms in which this server is a stale member.

@@ -250,6 +250,10 @@ pub struct Limits {
     pub gossip_rooms: usize,
     /// The members that this server feeds in each room. It refers others to other residents.
     pub members: usize,
+    /// From this many residents on, a room's feeders share one lead's rounds. Below it, each asks the witnesses itself.
+    pub shared_rounds_from: usize,
+    /// The residents to which this server streams one lead's rounds. It refers others to those.
+    pub round_streams: usize,
     /// The newest events that a member keeps of each room. It fetches older ones when asked.
     pub timeline_events: u64,
     /// Requests or events that may queue for one room, at each priority.
@@ -581,6 +585,8 @@ impl Default for Limits {
             idle_room_ms: 10_000,
             gossip_rooms: 128,
             members: 100,
+            shared_rounds_from: 32,
+            round_streams: 32,
             timeline_events: 50_000,
             room_queue: 4096,
             intake_events: 8192,

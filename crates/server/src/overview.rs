@@ -163,6 +163,7 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         refused_by: server.rooms.context().hearings.refusing(room.room_id()),
         resolved,
         waiting,
+        rounds: server.feeds.rounds_status(room.room_id()),
         detail,
     }
 }

@@ -94,6 +94,7 @@ fn requests(subject: &Subject, key: &SigningKey) -> Vec<(String, Method, Audienc
         ("updates", Post(feed), Room),
         ("marked", Post(marked(&[last], page(&[*create]))), Room),
         ("marked", Post(marked(&[*create], pending(&[*create], &[*message]))), Readers),
+        ("rounds", Post(json!("look")), Room),
         ("chunks", Post(json!({"at": heads, "ranges": [""]})), Room),
         ("banned", Post(json!({"at": heads})), Room),
         ("changes", Post(json!({"from": [create], "to": [last]})), Room),

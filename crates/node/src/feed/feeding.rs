@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -170,9 +169,9 @@ impl Feeding {
     fn take(&mut self, emitted: Emitted) {
         match emitted {
             Emitted::Round(id, round) => {
-                let known = || self.feeds.syncs.room(&self.room).last_heard(usize::MAX).len();
-                let told = self.source.residents.as_ref().map(|it| it.load(Ordering::Relaxed));
-                self.feeder.note_residents(told.unwrap_or_else(known));
+                self.feeder.note_residents(
+                    self.feeds.outlook(self.room.room_id()).map_or(1, |it| it.crowd),
+                );
                 self.end_feeds_over_budget();
                 self.tell(Input::Round(id, round));
             }
@@ -337,9 +336,17 @@ async fn check_round(
     room: &RoomHandle,
     question: Arc<Question>,
 ) -> Result<Checked, wire::Check> {
-    let begin = || {
-        let question = question.clone();
-        room.run(Priority::Feed, move |room| Check::begin(room, None, question))
+    // Another server that leads pays for its rounds, and its far merges take turns with other servers'.
+    let lead = feeds.rounds_status(room.room_id()).and_then(|it| it.lead);
+    let lead =
+        lead.filter(|it| **it != *feeds.witnesses.own_name()).map(|it| Sender::from(it.as_str()));
+    let begin = async || {
+        let (question, payer) = (question.clone(), lead.clone());
+        let job = move |room: &mut LiveRoom| Check::begin(room, payer, question);
+        match lead.clone() {
+            Some(lead) => room.run_as(lead, Priority::Feed, job).await,
+            None => room.run(Priority::Feed, job).await,
+        }
     };
     let check = match begin().await {
         Ok(check) => Ok(check),

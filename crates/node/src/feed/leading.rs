@@ -1,8 +1,6 @@
 //! The task that drives one room's [`Lead`].
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered, SelectAll};
@@ -26,8 +24,6 @@ pub(super) struct Link {
     pub rounds: mpsc::Receiver<Emitted>,
     /// Where the feeder says what it has found of each round, if the source cares.
     pub checks: Option<mpsc::Sender<(RoundId, Check)>>,
-    /// How many residents the room has, if the source knows that better than gossip does.
-    pub residents: Option<Arc<AtomicUsize>>,
 }
 
 /// The lead's end of a [`Link`].
@@ -56,7 +52,7 @@ impl Feeds {
         leads.retain(|_, lead| !lead.is_closed());
         let lead = leads.entry(room.room_id().into()).or_insert_with(|| start(self.clone(), room));
         let _ = lead.send(Follower { wishes, rounds: emit });
-        Link { wishes: wish, rounds, checks: None, residents: None }
+        Link { wishes: wish, rounds, checks: None }
     }
 }
 
@@ -123,7 +119,7 @@ impl Leading {
         match action {
             Action::List(brief) => {
                 self.lead
-                    .note_leads(self.feeds.syncs.room(&self.room).last_heard(usize::MAX).len());
+                    .note_leads(self.feeds.outlook(self.room.room_id()).map_or(1, |it| it.leads));
                 let room = self.room.clone();
                 self.work.push(Box::pin(async move {
                     let listing =

@@ -16,6 +16,7 @@ mod quiet;
 mod records;
 mod redactions;
 mod requests;
+mod rounds;
 mod shown;
 mod subscribing;
 mod updates;
@@ -32,6 +33,7 @@ use roomstate_federation::{Client, Keyring};
 use roomstate_protocol::Time;
 use tokio::sync::mpsc;
 
+pub use self::rounds::RoundsStatus;
 use crate::join::resident::MatrixRelay;
 use crate::proving::Proving;
 use crate::recent_failures::RecentFailures;
@@ -58,6 +60,7 @@ pub struct Feeds {
     feeders: Arc<Mutex<HashMap<RoomId, feeding::Handle>>>,
     /// The way to the task of each room whose lead has a follower.
     leads: Arc<Mutex<HashMap<RoomId, mpsc::UnboundedSender<leading::Follower>>>>,
+    trees: Arc<rounds::Trees>,
     pages: Arc<marked::Pages>,
     /// By witness, until when members have paid for the connection to it.
     paid_connections: Arc<Mutex<HashMap<ServerName, Time>>>,
@@ -79,10 +82,11 @@ impl Feeds {
         proving: Proving,
     ) -> Self {
         let (paid_connections, failed_witnesses, quiet_lists) = Default::default();
-        let (feeders, leads, pages, read_clocks) = Default::default();
+        let (feeders, leads, trees, pages, read_clocks) = Default::default();
         Self {
             feeders,
             leads,
+            trees,
             pages,
             read_clocks,
             rooms,
@@ -103,6 +107,7 @@ impl Feeds {
         Router::new()
             .route("/_roomstate/v1/quiet_rooms", post(quiet::serve))
             .route("/_roomstate/v1/rooms/{room_id}/updates", post(subscribing::updates))
+            .route("/_roomstate/v1/rooms/{room_id}/rounds", post(rounds::rounds))
             .route("/_roomstate/v1/rooms/{room_id}/marked", post(marked::marked))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
             .route("/_roomstate/v1/rooms/{room_id}/banned", post(requests::banned))
@@ -129,11 +134,6 @@ impl Feeds {
         self.rooms
             .get(room_id)
             .ok_or_else(|| JobError::not_found("this server is no resident there"))
-    }
-
-    /// Where this server's feeder gets its rounds from.
-    fn source_of_rounds(&self, room: &RoomHandle) -> leading::Link {
-        self.lead(room)
     }
 
     fn referrals(&self, room: &RoomHandle) -> Vec<ServerName> {

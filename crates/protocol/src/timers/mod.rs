@@ -30,6 +30,7 @@ pub mod keys;
 pub mod matrix;
 pub mod parents;
 pub mod replicas;
+pub mod rounds;
 pub mod sync;
 pub mod witness;
 
@@ -59,6 +60,8 @@ timers! {
     witness: witness::WitnessTimers = witness::WitnessTimers::DEFAULT,
     /// The feed to members.
     feed: feed::FeedTimers = feed::FeedTimers::DEFAULT,
+    /// Shared rounds.
+    rounds: rounds::RoundTimers = rounds::RoundTimers::DEFAULT,
     /// Our own users' requests.
     author: author::AuthorTimers = author::AuthorTimers::DEFAULT,
     /// The disk.

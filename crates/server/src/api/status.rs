@@ -104,6 +104,9 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     let stale =
         server.members.all().into_iter().filter(|it| it.ending().is_none() && it.status().stale);
     metrics.stale_members.set(stale.count() as i64);
+    let (streams, led) = server.feeds.rounds_totals();
+    metrics.round_streams.set(streams as i64);
+    metrics.rooms_with_other_lead.set(led as i64);
     #[cfg(target_os = "linux")]
     if let Ok(disk) = rustix::fs::statvfs(&server.settings().data) {
         metrics.disk_free_bytes.set(disk.f_bavail.saturating_mul(disk.f_frsize) as i64);

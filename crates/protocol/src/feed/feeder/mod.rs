@@ -287,8 +287,15 @@ impl<C: Clone> Feeder<C> {
             .skip(newest.unwrap_or(0))
             .filter(is_recent)
             .find(|it| it.is_for(heads));
-        let (next, offered_at) = running.map_or((self.next_kept, None), |it| (it.id, Some(now)));
-        let is_current = self.newest.as_ref().is_some_and(|it| it.question.heads == *heads);
+        let of_source =
+            self.kept.iter().filter(|it| it.source_id().is_some()).filter_map(Kept::question);
+        let mut questions = of_source.chain(self.newest.as_ref().map(|it| &it.question));
+        let is_current = questions.any(|it| it.heads == *heads || it.bases.contains(heads));
+        // When a lead fails, all its members change feeders together. Most of them must wait for a wish.
+        let waits =
+            is_current && self.random.random_range(0..self.residents.max(1)) >= ASKERS_A_SECOND;
+        let next = running.map_or(self.next_kept, |it| it.id);
+        let offered_at = (running.is_some() || waits).then_some(now);
         let member = Member {
             subscriber,
             subscribed_at: now,
