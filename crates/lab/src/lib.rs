@@ -15,6 +15,7 @@ pub mod interop;
 pub mod judge;
 pub mod misbehave;
 mod misfeed;
+pub mod mislead;
 #[cfg(target_os = "linux")]
 pub mod module;
 pub mod peers;

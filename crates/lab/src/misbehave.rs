@@ -70,6 +70,8 @@ pub enum Conduct {
     /// Is honest but to members. Each of its feeds has a trick, and it spoils half of their pages
     /// and drops half of their events.
     Misfeed,
+    /// Claims to lead the rounds of a thousand feeders. Each stream that it leads or relays has a trick.
+    Mislead,
     /// Gives a join template at once, so as to be chosen, and never answers anything else.
     Stall,
     /// Answers everything with 403.
@@ -121,6 +123,9 @@ async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next
     match (rogue.args.conduct, endpoint) {
         _ if path.starts_with("/_matrix/key/") => next.run(request).await,
         (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
+        (Conduct::Mislead, "rounds") => {
+            crate::mislead::intercept(&rogue.server, request, next).await
+        }
         (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
         (_, "updates") if rogue.args.cheat_members => spoil_feed(next.run(request).await),
         (Conduct::Misfeed, "updates") => {

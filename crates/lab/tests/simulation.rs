@@ -40,6 +40,12 @@ fn a_hostile_feeder_costs_members_only_time() {
 }
 
 #[test]
+fn a_hostile_lead_or_relay_costs_members_only_time() {
+    let summary = simulate(1, 12, &["--members", "--shared-rounds"]);
+    assert!(summary["answers_checked"].as_u64().unwrap() >= 100 * 12, "{summary}");
+}
+
+#[test]
 fn a_notary_that_dies_or_lies_costs_newcomers_on_default_settings_only_time() {
     let summary = simulate(1, 8, &["--notaries"]);
     for outcome in [

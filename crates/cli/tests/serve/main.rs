@@ -79,6 +79,7 @@ mod saving;
 mod scene;
 mod sending;
 mod settling;
+mod shared_rounds;
 mod simulated;
 mod source;
 mod stalling;

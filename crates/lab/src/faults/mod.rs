@@ -224,7 +224,11 @@ impl Trial<'_> {
 
     fn feed(&self) -> Result<(Arc<Clients>, Findings)> {
         let testbed = self.testbed(feeding::NAMES)?;
-        self.runtime.block_on(feeding::run(testbed.clone(), Random::seed_from_u64(self.seed)))
+        self.runtime.block_on(feeding::run(
+            testbed.clone(),
+            feeding::Plot::Feeder,
+            Random::seed_from_u64(self.seed),
+        ))
     }
 
     fn come_back(&self, script: comebacks::Script) -> Result<(Arc<Clients>, Findings)> {

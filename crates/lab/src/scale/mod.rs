@@ -1,7 +1,7 @@
 //! `roomstate-lab scale`: the protocol of a whole federation in one process.
 //!
 //! The state machines of `roomstate-protocol` go through the schedule of `roomstate-lab storm`.
-//! `sync`, `join`, `witness` and `feed` drive them as a server does. `room`, `costs`, `network` and
+//! `sync`, `join`, `witness`, `feed`, `feeder` and `rounds` drive them as a server does. `room`, `costs`, `network` and
 //! `gossip` are models. `docs/contributors/simulation.md` says what that can show, and what it cannot.
 
 mod attack;
@@ -9,12 +9,14 @@ mod clock;
 mod costs;
 mod far_events;
 mod feed;
+mod feeder;
 mod gossip;
 mod join;
 mod network;
 mod report;
 mod resident;
 mod room;
+mod rounds;
 mod sync;
 mod waits;
 mod witness;
@@ -121,7 +123,7 @@ pub fn simulate(args: &Args) -> Result<Report> {
 
     for server in 0..residents {
         clock.spawn(Syncing { world: world.clone(), gossip: gossip.clone(), server }.run());
-        clock.spawn(feeds.clone().publish(server));
+        clock.spawn(feeds.publish(server));
         clock.spawn(gossip.clone().keep_taking_turns(server));
         clock.spawn(keep_sending_dummy_events(world.clone(), gossip.clone(), server));
     }

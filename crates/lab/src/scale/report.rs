@@ -71,6 +71,8 @@ pub struct Report {
     pub requests: Spread,
     /// Those of them that were questions to a witness.
     pub questions: Spread,
+    /// Those of them that leads and feeders have put for members.
+    pub feed_questions: Spread,
     /// The messages of gossip and of feeds that each resident has sent.
     pub messages: Spread,
     /// The most connections that each resident had at once.
@@ -149,6 +151,7 @@ impl Report {
             unspread_events: events.made().filter(is_unspread).count(),
             requests: machines.iter().map(|it| it.requests.get()).collect(),
             questions: world.residents.iter().map(|it| it.questions.get()).collect(),
+            feed_questions: world.residents.iter().map(|it| it.feed_questions.get()).collect(),
             messages: machines.iter().map(|it| it.messages.get()).collect(),
             connections: machines.iter().map(connections).collect(),
             newcomer_connections: newcomers.iter().map(connections).collect(),
@@ -206,6 +209,7 @@ impl fmt::Display for Report {
             ("Large merges that it works out", &self.large_resolutions),
             ("Requests that it serves", &self.requests),
             ("... questions to it as a witness", &self.questions),
+            ("... of those for members", &self.feed_questions),
             ("Gossip and feed messages that it sends", &self.messages),
             ("Its connections", &self.connections),
             ("Its processor time, ms", &self.work_ms),

@@ -89,8 +89,19 @@ async fn answer(
     Ok(WitnessReply { signed, behind: 0, unix_ms: now.unix_ms as u64 })
 }
 
+/// Waits a moment for events that gossip may be about to bring.
+pub async fn until_held(world: &World, server: Server, ids: &[EventId]) -> Option<()> {
+    let (indices, end) =
+        (world.events.borrow().indices(ids), world.clock.time() + world.timers.feed.feed_silence);
+    while !world.room(server).log.has_all(&indices) {
+        (world.clock.time() < end).then_some(())?;
+        world.clock.sleep(Duration::from_millis(50)).await;
+    }
+    Some(())
+}
+
 /// Nobody checks a signature here, so none is made.
-fn signature(world: &World, witness: Server, freshness: Freshness) -> StatementSignature {
+pub fn signature(world: &World, witness: Server, freshness: Freshness) -> StatementSignature {
     let server = world.network.name(witness).to_string();
     StatementSignature { server, key_id: String::new(), bytes: [0; 64], freshness }
 }

@@ -46,6 +46,8 @@ pub struct Node {
     pub on_commit: Cell<Option<Box<dyn FnOnce()>>>,
     /// The questions that it has been asked as a witness.
     pub questions: Cell<u64>,
+    /// Those that leads and feeders have put to it for members.
+    pub feed_questions: Cell<u64>,
 }
 
 /// Why a resident cannot take an event in yet.
@@ -88,6 +90,7 @@ impl World {
                 kept: RefCell::default(),
                 on_commit: Cell::default(),
                 questions: Cell::default(),
+                feed_questions: Cell::default(),
             }
         };
         let residents = (0..network.schedule.residents).map(node).collect();

@@ -48,6 +48,9 @@ pub struct Args {
     /// The usual faults, with many rooms that are unloaded while clients write to them.
     #[arg(long, conflicts_with_all = ["hostile", "members", "comebacks", "merges", "replica_gone", "notaries"])]
     many_rooms: bool,
+    /// With --members: the feeders share rounds, and the hostile server leads or relays those.
+    #[arg(long, requires = "members")]
+    shared_rounds: bool,
     /// With --notaries: none lies, but they are cut off or banned, and the member restarts.
     #[arg(long, requires = "notaries")]
     notary_partitions: bool,
@@ -135,6 +138,7 @@ fn launch(
     let mut command = Command::new(program);
     command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
     command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
+    command.args(args.shared_rounds.then_some("--shared-rounds"));
     command.args(args.replica_gone.then_some("--replica-gone"));
     command.args(args.notaries.then_some("--notaries"));
     command.args(args.notary_partitions.then_some("--notary-partitions"));

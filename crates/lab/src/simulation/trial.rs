@@ -55,8 +55,9 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else if args.members {
+        let plot = if args.shared_rounds { feeding::Plot::Lead } else { feeding::Plot::Feeder };
         simulate(feeding::NAMES, &mut clock, async |testbed| {
-            let (clients, findings) = feeding::run(testbed, random).await?;
+            let (clients, findings) = feeding::run(testbed, plot, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else if let Some(script) = comebacks::Script::chosen(args.comebacks, args.replica_gone) {
@@ -88,6 +89,7 @@ pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
     fs::write(TRACE_FILE, &text)?;
     let (report, acts) = ended?;
     ensure!(!args.many_rooms || text.contains(many_rooms::UNLOADED), "no room was unloaded");
+    ensure!(!args.shared_rounds || text.contains("has left a lead"), "no lead was followed");
     Ok(Outcome {
         passed: report.passed(),
         prolonged: acts > 1,

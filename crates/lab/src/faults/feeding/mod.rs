@@ -62,12 +62,22 @@ struct Story {
     is_over: AtomicBool,
 }
 
+/// What the hostile server does.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Plot {
+    /// It feeds members falsely.
+    Feeder,
+    /// The feeders share rounds, and it is a witness that lures them to its own, or a relay.
+    Lead,
+}
+
 /// Plays the story, and judges it.
 pub async fn run(
     testbed: Arc<dyn Testbed>,
+    plot: Plot,
     mut random: Random,
 ) -> Result<(Arc<Clients>, Findings)> {
-    let setups = (0..NAMES).map(|server| setup(server, testbed.names()));
+    let setups = (0..NAMES).map(|server| setup(server, testbed.names(), plot));
     let Servers { machines, apis } = Servers::start(&*testbed, setups.collect(), None)?;
     let mut clients = Clients::new(CAST, apis, Vec::new(), Keys::default()).await?;
     clients.record().replicas = 0;
@@ -89,13 +99,22 @@ pub async fn run(
     Ok((clients, findings))
 }
 
-fn setup(server: usize, names: &[String]) -> Setup {
+fn setup(server: usize, names: &[String], plot: Plot) -> Setup {
     let mut settings = Vec::new();
     if CAST.newcomer_numbers().contains(&server) {
-        settings.push(format!("witnesses.servers={}", others(names, server, 0..CAST.residents)));
+        let mut witnesses = others(names, server, 0..CAST.residents);
+        if plot == Plot::Lead {
+            witnesses = format!("{witnesses},{}", names[FEEDER]);
+        }
+        settings.push(format!("witnesses.servers={witnesses}"));
         settings.push(format!("witnesses.threshold={THRESHOLD}"));
     }
-    Setup { settings, conduct: (server == FEEDER).then_some(Conduct::Misfeed) }
+    if plot == Plot::Lead {
+        let shared = ["limits.shared_rounds_from=2", "limits.round_streams=1", "limits.members=1"];
+        settings.extend(shared.map(String::from));
+    }
+    let conduct = if plot == Plot::Lead { Conduct::Mislead } else { Conduct::Misfeed };
+    Setup { settings, conduct: (server == FEEDER).then_some(conduct) }
 }
 
 impl Story {
