@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roomstate_certificate::marks::PageKey;
+use roomstate_certificate::marks::{Level, PageKey};
 use roomstate_certificate::{Policy, RoomRef};
 use roomstate_event::{EventId, Keys, Pdu, VerifyingKey};
 use roomstate_federation::Response;
@@ -131,6 +131,27 @@ fn a_banned_member_s_feed_ends_and_its_last_move_has_nothing_from_after_the_ban(
         let request = follower.post("marked", &follower.request(vec![heads], subject));
         assert!(member.server.refusal(request).unwrap().starts_with("403"));
     }
+}
+
+#[test]
+fn a_banned_member_s_last_page_is_whole_although_its_ban_overtakes_its_unmerged_message() {
+    let scene = Scene::new(3);
+    let [member, moderator] = [(); 2].map(|()| scene.add_player());
+    let start = scene.set_power(0, json!({&moderator.user: 50}));
+    scene.converge();
+    let (follower, sketch) = (Follower::new(&scene, &member, start), &mut scene.sketch(0));
+    let overtaken = sketch.messages(&member, start, 1);
+    let ban = sketch.set_membership(&moderator, start, &member.user, "ban");
+    let events = sketch.take_unsent();
+    scene.residents.iter().for_each(|it| import(it, &events));
+
+    let Update { answers, shared } =
+        follower.ask(vec![ban], Subject::Page { base: vec![start], until: None });
+    assert_eq!(Vec::from_iter(shared.question.events.iter().map(|it| it.id)), [overtaken, ban]);
+    assert_eq!(
+        Vec::from_iter(answers.iter().map(|it| it.answer.levels[0].level)),
+        [Level::Whole; 2]
+    );
 }
 
 #[test]

@@ -10,6 +10,7 @@ use roomstate_protocol::admission::Sender;
 use roomstate_protocol::feed::lead::{Brief, Listing};
 use roomstate_protocol::feed::list::{Candidates, List};
 use roomstate_protocol::feed::updates::Base;
+use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::moves::{Difference, Walk, Wanted};
 use roomstate_room::{Effect, Position};
 
@@ -69,18 +70,29 @@ pub(super) fn page(
     let bases = vec![base];
     let difference = differences::find(room, reader, (&positions, state), &bases)?;
     let walk = difference.walk();
-    let (mut list, span) = match room.present().access(&reader.name)? {
-        // A loose event may follow the reader's removal.
-        Access::UpTo(_) => {
-            let is_led_to =
-                |it: &&Wanted| walk.descent(it.event).is_none_or(|it| it.is_in || it.new_for == 0);
-            let wanted = Vec::from_iter(difference.wanted().iter().filter(is_led_to).copied());
-            List::of_page(&wanted, until, |it| copy_bytes(room, walk, it))
-        }
-        _ => List::of_page(difference.wanted(), until, |it| copy_bytes(room, walk, it)),
-    };
+    let (mut list, span) = List::of_page(difference.wanted(), until, |it| copy_bytes(room, walk, it));
     list.add_while_fitting(positions_of(room, missed).into_iter(), &mut |_| 0);
+    if matches!(room.present().access(&reader.name)?, Access::UpTo(_)) {
+        leave_out_after_removal(room, reader, &mut list);
+    }
     question(room, heads, bases, span, list)
+}
+
+/// A loose event may follow the reader's removal. Those beside it stay, such as the reader's own last messages.
+fn leave_out_after_removal(room: &mut LiveRoom, reader: &Sender, list: &mut List) {
+    let mut are_known = |events: &[Position]| {
+        let ids = Vec::from_iter(events.iter().map(|&it| room.id_at(it)));
+        room.present().require_none_after_removal(&reader.name, &ids).is_ok()
+    };
+    let listed = Vec::from_iter(BTreeSet::from_iter(list.events.iter().copied()));
+    let mut doubted = Vec::from_iter(listed.chunks(MAX_QUESTION_HEADS));
+    while let Some(events) = doubted.pop() {
+        match events {
+            _ if are_known(events) => {}
+            [event] => _ = list.events.remove(event),
+            _ => doubted.extend(events.chunks(events.len().div_ceil(2))),
+        }
+    }
 }
 
 /// The question about as many of some pending events as fit.

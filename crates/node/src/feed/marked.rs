@@ -99,7 +99,7 @@ pub(super) async fn marked(
         |missed| inquiry.feeds.pages.find(Page::new(&heads, &subject, missed), is_shared);
     let (mut checked, mut answers) = inquiry.answer(&page_with(Vec::new())).await?;
     let mut missed = Vec::from_iter(answers.iter().flat_map(|it| &it.missing).copied());
-    if is_page && is_shared && !missed.is_empty() {
+    if is_page && !missed.is_empty() {
         missed.sort_unstable();
         missed.dedup();
         (checked, answers) = inquiry.answer(&page_with(missed)).await?;
