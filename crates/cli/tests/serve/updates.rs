@@ -140,14 +140,14 @@ fn a_banned_member_s_last_page_is_whole_although_its_ban_overtakes_its_unmerged_
     let start = scene.set_power(0, json!({&moderator.user: 50}));
     scene.converge();
     let (follower, sketch) = (Follower::new(&scene, &member, start), &mut scene.sketch(0));
-    let overtaken = sketch.messages(&member, start, 1);
     let ban = sketch.set_membership(&moderator, start, &member.user, "ban");
+    let overtaken = sketch.messages(&member, start, 1);
     let events = sketch.take_unsent();
     scene.residents.iter().for_each(|it| import(it, &events));
 
     let Update { answers, shared } =
         follower.ask(vec![ban], Subject::Page { base: vec![start], until: None });
-    assert_eq!(Vec::from_iter(shared.question.events.iter().map(|it| it.id)), [overtaken, ban]);
+    assert_eq!(Vec::from_iter(shared.question.events.iter().map(|it| it.id)), [ban, overtaken]);
     assert_eq!(
         Vec::from_iter(answers.iter().map(|it| it.answer.levels[0].level)),
         [Level::Whole; 2]

@@ -70,7 +70,8 @@ pub(super) fn page(
     let bases = vec![base];
     let difference = differences::find(room, reader, (&positions, state), &bases)?;
     let walk = difference.walk();
-    let (mut list, span) = List::of_page(difference.wanted(), until, |it| copy_bytes(room, walk, it));
+    let (mut list, span) =
+        List::of_page(difference.wanted(), until, |it| copy_bytes(room, is_new(walk, it), it));
     list.add_while_fitting(positions_of(room, missed).into_iter(), &mut |_| 0);
     if matches!(room.present().access(&reader.name)?, Access::UpTo(_)) {
         leave_out_after_removal(room, reader, &mut list);
@@ -103,7 +104,7 @@ pub(super) fn pending(
 ) -> Result<Arc<Question>, JobError> {
     let events = positions_of(room, bases.iter().flat_map(|it| &it.events));
     let mut list = List::default();
-    let mut size_of = |it| room.event_at(it).map_or(0, |it| it.size_bytes());
+    let mut size_of = |it| copy_bytes(room, true, it);
     list.add_while_fitting(events.into_iter(), &mut size_of);
     question(room, heads, bases.into_iter().map(|it| it.heads).collect(), Span::ALL, list)
 }
@@ -152,7 +153,9 @@ fn list(
     others.extend(due.into_iter().chain(positions_of(room, &again)));
 
     let candidates = Candidates { wanted, required: &required, others: &others };
-    let list = List::of_round(&candidates, |it| copy_bytes(room, walk, it));
+    let list = List::of_round(&candidates, |it| {
+        copy_bytes(room, is_new(walk, it) || loose.contains(&it), it)
+    });
     let is_whole = wanted.iter().all(|it| list.events.contains(&it.event));
     listed_loose
         .extend(loose.iter().filter(|it| list.events.contains(it)).map(|&it| room.id_at(it)));
@@ -197,13 +200,14 @@ fn positions_of<'a>(room: &LiveRoom, ids: impl IntoIterator<Item = &'a EventId>)
     ids.into_iter().filter_map(|id| room.position(id)).collect()
 }
 
+/// Whether some base does not lead to an event. Below the walk that holds only for loose ones, which this misses.
 fn is_new(walk: &Walk, event: Position) -> bool {
     walk.descent(event).is_some_and(|it| it.new_for != 0)
 }
 
 /// What an event's copy takes in an update. An event that cannot be read fails the packing.
-fn copy_bytes(room: &mut LiveRoom, walk: &Walk, event: Position) -> usize {
-    match is_new(walk, event) {
+fn copy_bytes(room: &mut LiveRoom, is_sent: bool, event: Position) -> usize {
+    match is_sent {
         true => room.event_at(event).map_or(0, |it| it.size_bytes()),
         false => 0,
     }

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::differences::{self, sealed_positions};
 use super::requests::{require_at_most, until_resolved};
-use super::{Feeds, descent, judgements};
+use super::{Feeds, descent, judgements, turns};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// The query by which a resident says that the heads can be pulled from it.
@@ -69,7 +69,7 @@ pub(super) async fn marks(
         require_access(room, &payer, &asked)?;
         Survey::of(room, Some(payer), asked)
     };
-    let survey = room.run_as(asker, Priority::Feed, job).await?;
+    let survey = turns::run(&room, asker, job).await?;
     Ok(survey.sign(&feeds, &room, word).await?.to_bytes())
 }
 
@@ -162,7 +162,7 @@ impl Survey {
             let (asked, by, ids) = (question.clone(), asker.clone(), ids.to_vec());
             let job = move |room: &mut LiveRoom| judge(room, &payer(room, &by), &asked.heads, &ids);
             judgements.extend(match asker.clone() {
-                Some(asker) => room.run_as(asker, Priority::Feed, job).await?,
+                Some(asker) => turns::run(room, asker, job).await?,
                 None => room.run(Priority::Feed, job).await?,
             });
         }

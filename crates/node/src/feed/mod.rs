@@ -19,6 +19,7 @@ mod requests;
 mod rounds;
 mod shown;
 mod subscribing;
+mod turns;
 mod updates;
 
 use std::collections::HashMap;

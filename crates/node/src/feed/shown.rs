@@ -6,7 +6,7 @@ use roomstate_certificate::marks::Judgement;
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Membership, Position, Reach, StateId};
 
-use crate::rooms::{Indexed, Levels, precede_first_loss, reaches_under};
+use crate::rooms::{Levels, precede_first_loss, reaches_under};
 use crate::{JobError, LiveRoom};
 
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -17,25 +17,28 @@ pub(super) fn judge_under(
     state: StateId,
     messages: &[Pdu],
 ) -> Result<Vec<Judgement>, JobError> {
-    let create = &Indexed::from(&room.event_at(Position::FIRST)?);
+    let create = &room.event_at(Position::FIRST)?;
     let levels_id = room.get(state, POWER_LEVELS, "");
     let levels = levels_id.filter(|_| !messages.is_empty()).map(|id| room.held(&id)).transpose()?;
-    let levels = levels.as_ref().map(Indexed::from);
     let now = Levels { levels: levels.as_ref(), create };
 
     let removed = sent_after_removal(room, state, messages)?;
     // Earlier power levels are costly to read, and matter only to a message that the present ones limit.
     let is_limited = |it: &&Pdu| {
-        !now.lets_send(it.sender(), it.event_type()) || is_redaction(it) && now.reach(it.sender()) < Reach::Anybody
+        !now.lets_send(it.sender(), it.event_type())
+            || is_redaction(it) && now.reach(it.sender()) < Reach::Anybody
     };
     let limited = Vec::from_iter(messages.iter().filter(is_limited).map(Pdu::id));
-    let before_levels = before_first_loss(room, &limited, levels_id.filter(|_| !limited.is_empty()))?;
+    let before_levels =
+        before_first_loss(room, &limited, levels_id.filter(|_| !limited.is_empty()))?;
     let redactions = messages.iter().filter(|it| is_redaction(it) && !removed.contains(&it.id()));
     let redactions = redactions.filter_map(|it| room.position(&it.id())).collect();
     let reaches = reaches_under(room, state, redactions)?;
     let judge = |message: &Pdu| {
         let (sender, event_type) = (message.sender(), message.event_type());
-        let evades_levels = levels_id.is_some() && !before_levels.contains(&message.id());
+        let evades_levels = levels_id.is_some()
+            && limited.contains(&message.id())
+            && !before_levels.contains(&message.id());
         if removed.contains(&message.id()) || evades_levels && !now.lets_send(sender, event_type) {
             return Judgement::Hidden;
         }

@@ -70,7 +70,7 @@ pub use self::hearings::Hearings;
 pub(crate) use self::idle_note::IdleNote;
 pub(crate) use self::known_residents::KnownResidents;
 pub use self::levels::is_privileged;
-pub(crate) use self::levels::{Indexed, Levels, creators};
+pub(crate) use self::levels::{Levels, creators};
 pub use self::live::LiveRoom;
 pub use self::live::door::{
     Delivery, add_join_contact, close_for_deletion, has_unmet_servers, note_all_servers_met,

@@ -27,6 +27,11 @@ impl TimeShare {
         Some(self.paid_off_at.since(now + timers.feed.feed_round)).filter(|wait| !wait.is_zero())
     }
 
+    /// Whether it is as good as a new one.
+    pub fn is_paid_off(&self, now: Time) -> bool {
+        self.paid_off_at <= now
+    }
+
     /// Records a merge that began at `began` and took this long.
     pub fn charge(&mut self, began: Time, took: Duration) {
         self.paid_off_at = self.paid_off_at.max(began) + took * SHARE;
