@@ -133,16 +133,19 @@ def member_ignores_a_kicked_user_s_redaction():
 def one_resident_cannot_have_a_member_erase_the_owner_s_message(has_busy_witnesses=False):
     """The same with a kicked moderator, the owner's message, and a member that has joined since. The one resident that is
     no witness says that it knows of no kick. In the control the moderator who kicked keeps its power."""
-    room = Room()
+    room, posting, redaction = Room(), threading.Lock(), None
 
     def lie(signer, *said):
         if signer in room.others or has_busy_witnesses:
-            rejudge(*said, lambda _, mark: mark.judgement == "hidden", "redacts_any" if signer in room.others else "wait")
+            with posting:
+                rejudge(*said, lambda event, _: event == redaction, "redacts_any" if signer in room.others else "wait")
     with set_up():
         _, target, redact = kicked_by_a_former_moderator(room, 50)
         liars = Liars(room, member := room.newcomer(), lie)
         room.let_in(member)
-    require_no_erasure(room, member, redact(target), target, not has_busy_witnesses)
+    with posting:
+        redaction = redact(target)
+    require_no_erasure(room, member, redaction, target, not has_busy_witnesses)
     liars.require_lies()
 
 

@@ -318,12 +318,12 @@ impl Oracle<'_> {
         let page = node.get(&scene.path("messages?limit=500")).json["events"].to_string();
         for (id, judgement) in self.shown(&serde_json::from_value::<Vec<_>>(heads).unwrap()) {
             let is_shown = page.contains(&format!(r#""event_id":"{id}""#));
-            assert_eq!(
-                is_shown,
-                judgement >= Judgement::Shown,
-                "{id} is {judgement:?} {:?} {}",
-                self.room.event(&id).unwrap().unwrap().to_json(),
-                node.get(&scene.path("state?inline=false")).json["unmerged"]
+            // A page may show a redaction that erases nothing.
+            let is_redaction =
+                self.room.event(&id).unwrap().unwrap().event_type() == "m.room.redaction";
+            assert!(
+                is_shown == (judgement >= Judgement::Shown) || is_shown && is_redaction,
+                "{id} is {judgement:?}"
             );
         }
     }

@@ -16,7 +16,11 @@ use crate::rogue::{Cast, Rogue};
 use crate::settling::not_now;
 
 /// Has the room's creator send a chain of messages. Each has its date, and may cite a further parent.
-pub fn chain(cast: &Cast, messages: &[(i64, Option<EventId>)]) -> Vec<EventId> {
+fn chain(cast: &Cast, messages: &[(i64, Option<EventId>)]) -> Vec<EventId> {
+    chain_of("in a chain", cast, messages)
+}
+
+fn chain_of(body: &str, cast: &Cast, messages: &[(i64, Option<EventId>)]) -> Vec<EventId> {
     let export = String::from_utf8(cast.honest[0].get(&cast.path("export")).bytes).unwrap();
     let (create, keys) = (&cast.room.events[0], cast.room.servers.signing_keys());
     let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
@@ -26,7 +30,7 @@ pub fn chain(cast: &Cast, messages: &[(i64, Option<EventId>)]) -> Vec<EventId> {
         room_id: create.room_id().into(),
         sender: create.sender().into(),
         event_type: "m.room.message".into(),
-        content: json!({"body": "in a chain"}).to_string(),
+        content: json!({"body": body}).to_string(),
         prev_events: room.heads(),
         ..Template::default()
     };
@@ -108,7 +112,10 @@ fn a_move_that_lists_an_event_from_the_midst_of_a_gap_hides_none_of_its_ancestor
 /// At the pace of a backlog, these pages would take four minutes.
 #[test]
 fn messages_behind_a_backdated_event_do_not_come_as_slowly_as_a_backlog() {
-    let write = |cast: &Cast| chain(cast, &[&[(now_ms(), None); 12][..], &[(1, None)]].concat());
+    // A member takes a smaller page for a resident's way of holding it up.
+    let body = "x".repeat(9000);
+    let write =
+        |cast: &Cast| chain_of(&body, cast, &[&[(now_ms(), None); 12][..], &[(1, None)]].concat());
     let lies = Lies::default();
     let slowly = |rogue: &Rogue, _: &_| {
         lies.in_updates(rogue, &[Way::Page], |forger, page| {

@@ -92,7 +92,7 @@ impl Stage {
     /// While the member is down, the troll says more than one list holds.
     fn miss_a_backlog(&mut self) -> Vec<EventId> {
         self.member.kill();
-        let said = self.troll_says(self.scene.say(0), 3 * MAX_LISTED);
+        let said = self.troll_says(self.scene.say(0), 8 * MAX_LISTED);
         self.until_all_hold_the_room();
         said
     }
@@ -275,7 +275,7 @@ fn a_member_that_misses_every_other_move_misses_no_event() {
 }
 
 #[test]
-fn a_member_that_is_killed_after_each_page_of_a_gap_and_loses_its_feeder_gets_every_event_once() {
+fn a_member_that_is_killed_twice_amid_a_gap_and_loses_its_feeder_gets_every_event_once() {
     let mut stage = Stage::new();
     let (said, allowed) = (stage.miss_a_backlog(), Arc::<AtomicBool>::default());
     for rogue in &stage.cast.rogues {
@@ -294,14 +294,14 @@ fn a_member_that_is_killed_after_each_page_of_a_gap_and_loses_its_feeder_gets_ev
             stage.member.get(&stage.scene.path("timeline?limit=1")).json["next"].take()
         };
         let before = newest(&stage);
-        allowed.store(true, Ordering::SeqCst);
-        eventually(|| newest(&stage) != before);
+        eventually(|| {
+            allowed.store(true, Ordering::SeqCst);
+            newest(&stage) != before
+        });
+        allowed.store(false, Ordering::SeqCst);
         stage.member.kill();
         stage.member.start();
         stage.until_shown(stage.scene.say(0));
-        if stage.standing()["has_gap"] == false {
-            break;
-        }
     }
     drop(stage.cast.rogues.remove(0));
     stage.cast.rogues.iter().for_each(|it| it.script.start_over());

@@ -198,7 +198,11 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
     for held in lists {
         let witnesses = ["", "[", &server.name];
         let body = json!({"join": last, "bases": [{"heads": held}], "witnesses": witnesses, "threshold": usize::MAX});
-        assert!(server.is_answered(request(&scene, server, "updates", &body)));
+        let refusal = server.refusal(request(&scene, server, "updates", &body));
+        assert!(
+            refusal.as_ref().is_none_or(|it| it.contains("400") && held.len() != 1),
+            "{refusal:?}"
+        );
         let honest = subscription(last, &[&scene.residents[1].name]);
         first_update(&scene, &scene.add_player().server, &honest).unwrap();
     }

@@ -1,4 +1,4 @@
-//! Servers that ask a witness more costly questions than it has time for.
+//! Strangers who ask a witness more costly questions than it has time for.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,10 +8,10 @@ use roomstate_certificate::marks::{self, Span};
 use roomstate_event::EventId;
 use roomstate_federation::{Client, Request, escape};
 use roomstate_protocol::witness::{Question, WitnessReply};
+use serde_json::json;
 
 use crate::harness::eventually;
 use crate::rogue::{Cast, room_of};
-use crate::scene::Scene;
 use crate::strangers::Stranger;
 
 const EVENTS: usize = 30_000;
@@ -59,13 +59,11 @@ fn ids(cast: &Cast, positions: &[usize]) -> Vec<EventId> {
 
 #[test]
 fn feeds_get_only_a_share_of_a_witness_s_time_and_newcomers_are_answered_beyond_it() {
-    let mut cast = witness(32_768);
-    let scene = Scene::around(cast.honest.remove(0), &cast.room.manifest.room_id);
-    let player = scene.add_player();
-    cast.honest = scene.residents;
+    let cast = witness(32_768);
+    cast.set_state("m.room.history_visibility", json!({"history_visibility": "world_readable"}));
     let last = cast.room.events.len() - 1;
     let back = |_| last - rand::random_range(100..2500);
-    let (create, feeder) = (&cast.room.events[0], &player.server);
+    let (create, feeder) = (&cast.room.events[0], &Stranger::serving(Router::new()));
     flood(feeder, "merges for feeds are over their budget", || {
         let heads =
             BTreeSet::from_iter(ids(&cast, &Vec::from_iter((0..6).map(back).chain([last]))));
