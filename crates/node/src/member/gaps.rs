@@ -14,6 +14,7 @@ use roomstate_protocol::feed::{Attempt, Fruit, Pursuit};
 
 use super::progress::{Moves, Progress};
 use super::residents::Miss;
+use super::timeline::Arrival;
 use super::updates::Marked;
 use super::{Member, TIMERS, View, moves};
 
@@ -32,11 +33,6 @@ impl Progress {
     /// Whether a gap may lack what has happened since this server joined. Its users are waiting for that.
     pub(super) fn lacks_recent_events(&self) -> bool {
         self.moves.gaps().iter().any(|it| !self.is_old(it))
-    }
-
-    /// Whether it is still fetching events for its timeline.
-    pub(super) fn has_gap(&self) -> bool {
-        !self.moves.gaps().is_empty() || !self.moves.pending().is_empty()
     }
 
     /// Whether all that a gap still lacks is dated before the join, as most of a heal's backlog is. Senders choose
@@ -114,7 +110,7 @@ async fn fill_some(member: &Member, gap: &Gap, attempt: Attempt) -> Fruit {
     };
     let (took, from) = (now().since(began), page.agreement.question().span.from);
     let take = move |member: &_, database: &mut _, view: &mut _| {
-        moves::take_page(member, database, view, &page)
+        moves::take_page(member, database, view, (&page, Arrival::Late))
     };
     let taken = member.write(take).await;
     tracing::debug!(room = member.room_id().as_str(), bytes, ?taken, "a page of a gap has come");

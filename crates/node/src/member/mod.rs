@@ -63,7 +63,7 @@ mod transactions;
 mod updates;
 mod whole_state;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -206,6 +206,8 @@ pub struct Inner {
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
     whole_state: Mutex<Weak<Mutex<WholeState>>>,
+    /// The positions of shown events that have been hidden in this run, and that no reader has passed since.
+    hidden_unread: Mutex<BTreeSet<u64>>,
     /// Rung when content has been erased from the timeline.
     erased: tokio::sync::Notify,
     /// Whoever holds a receiver waits for the feed. The bell is rung for each new one.
@@ -561,6 +563,7 @@ impl Member {
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
+            hidden_unread: Mutex::default(),
             erased: tokio::sync::Notify::new(),
             feed_users: watch::Sender::default(),
             has_feed_user: tokio::sync::Notify::new(),
@@ -744,7 +747,7 @@ impl Member {
             heard: heard.into_iter().map(|(name, at)| Heard::new(name, at)).collect(),
             read_only: read_only || removed,
             removed,
-            has_gap: view.progress.has_gap(),
+            has_gap: view.progress.moves.lacks_events(),
             unmerged: view.progress.unmerged,
             unconfirmed: view.outbox.len() + view.owed,
             residents,

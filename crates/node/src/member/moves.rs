@@ -18,7 +18,7 @@ use super::ledger::{Change, Marks};
 use super::progress::{MARK_INDEX, MARKS, Moves, OWED, OWN_COPIES};
 use super::timeline::{self, Arrival};
 use super::updates::{Copies, Heads, Marked};
-use super::{Ending, Inner, View, reach};
+use super::{Ending, Inner, TIMERS, View, reach};
 
 /// Moves the member to the heads of an update, and returns their age.
 pub(super) fn take_move(
@@ -33,10 +33,11 @@ pub(super) fn take_move(
     let (now, (age, knows_their_clocks, knows_all_clocks)) =
         (now(), age_of(member, &heads.signatures));
     let mut recency = member.recency(view);
-    let is_as_fresh = knows_their_clocks && recency.is_as_fresh(now.time, age);
     // A removed member has gone on without a state.
     let was_in_step = view.progress.at().events() == view.progress.moves.heads();
     let (count, arrival) = (marked.agreement.count(), Arrival::Move(&heads.certificate));
+    let is_rewind = view.progress.moves.would_rewind(&count);
+    let is_as_fresh = knows_their_clocks && recency.may_leave(now.time, age, is_rewind, &TIMERS);
     let rule = |moves: &mut Moves, marks: &mut Marks| moves.take_move(marks, &count, is_as_fresh);
     let mut moved = match apply(member, database, view, (&marked.copies, arrival), rule)? {
         Ok(moved) => moved,
@@ -63,11 +64,11 @@ pub(super) fn take_page(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
-    page: &Marked,
+    (page, arrival): (&Marked, Arrival),
 ) -> io::Result<Result<(), Refusal>> {
     let count = page.agreement.count();
     let rule = |moves: &mut Moves, marks: &mut Marks| moves.take_page(marks, &count);
-    let taken = apply(member, database, view, (&page.copies, Arrival::Late), rule)?;
+    let taken = apply(member, database, view, (&page.copies, arrival), rule)?;
     if taken.is_ok() {
         note_own_events(member, database, view, page)?;
     }
@@ -204,7 +205,7 @@ fn apply<T>(
     let is_dropped = |Change { before, after }: &Change| {
         before.mark.zip(after.mark).is_some_and(|(before, after)| before.is_in && !after.is_in)
     };
-    if arrival == Arrival::Late && changes.entries.values().any(is_dropped) {
+    if !matches!(arrival, Arrival::Move(_)) && changes.entries.values().any(is_dropped) {
         note_jump(member, view);
     }
     timeline::follow_marks(member, database, view, (&changes, copies), arrival)?;

@@ -19,9 +19,11 @@ use super::{Member, TIMERS, moves};
 const REST: Duration = Duration::from_millis(250);
 
 impl Member {
-    /// Residents may refuse a removed server for good, so their silence must not keep it asking for ever.
+    /// What it means that no answer has come. While the witnesses sign the feed, the events must have vanished. And
+    /// residents may refuse a removed server for good.
     pub(super) fn fruit_of_silence(&self) -> Fruit {
-        if self.ending().is_some() { Fruit::Discord } else { Fruit::Silence }
+        let is_stale = self.recency(&self.view.borrow()).is_stale(now().time, &TIMERS);
+        if is_stale && self.ending().is_none() { Fruit::Silence } else { Fruit::Discord }
     }
 }
 

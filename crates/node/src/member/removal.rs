@@ -20,6 +20,7 @@ use super::ending::Ending;
 use super::entries::entry_of;
 use super::progress::ids_of;
 use super::residents::Miss;
+use super::timeline::Arrival;
 use super::updates::Marked;
 use super::{Inner, Member, MemberError, TIMERS, View, moves};
 use crate::rooms::membership_of;
@@ -95,7 +96,9 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         view.progress.last_readable = Some((heads, state_hash.to_string()));
         view.progress.gaps_opened += 1;
         moves::change(member, database, view, |moves, marks| moves.move_by_gap(marks, tips))?;
-        marked.iter().try_for_each(|it| moves::take_page(member, database, view, it).map(drop))
+        marked.iter().try_for_each(|it| {
+            moves::take_page(member, database, view, (it, Arrival::LastPage)).map(drop)
+        })
     };
     let _ = member.write(end).await;
 }

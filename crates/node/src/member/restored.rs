@@ -63,7 +63,7 @@ pub(super) async fn outlive_loss(member: Member) {
             let is_due = view.progress.last_loss == doubted
                 && std::mem::take(&mut view.progress.is_restored);
             // A gap may have redactions that this server has acknowledged, and may stay open for long.
-            match is_due && view.progress.has_gap() {
+            match is_due && view.progress.moves.lacks_events() {
                 true => moves::leave_unfilled(member, database, view),
                 false => Ok(()),
             }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::ops::Range;
 
 use roomstate_certificate::JudgedEvent;
 use roomstate_certificate::marks::Judgement;
@@ -45,11 +46,12 @@ impl Member {
             };
             let start = wanted.unwrap_or(first).max(first);
             let (end, mut events) = (next.min(start.saturating_add(limit)), Vec::new());
+            member.note_read(start..end);
             for position in start..end {
                 events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-            let has_gap = view.progress.has_gap();
+            let has_gap = view.progress.moves.lacks_events();
             Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited, has_gap })
         })
         .await
@@ -69,6 +71,13 @@ impl Member {
     }
 }
 
+impl Inner {
+    /// Notes that a reader passes these positions, and gets none of the events that are hidden there.
+    pub(super) fn note_read(&self, positions: Range<u64>) {
+        self.hidden_unread.lock().retain(|it| !positions.contains(it));
+    }
+}
+
 /// An event comes a second time only for its content, which a redaction may have erased since.
 pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> JudgedEvent {
     JudgedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
@@ -79,6 +88,8 @@ pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> Judged
 pub(super) enum Arrival<'a> {
     /// In the feed, under this certificate.
     Move(&'a [u8]),
+    /// With this server's removal.
+    LastPage,
     /// In a page, or for pending events. Newer events may lie in the timeline already.
     Late,
 }
@@ -202,8 +213,13 @@ fn revise(
     match (is_shown_now, after.is_shown()) {
         (false, true) if !entry.was_shown => return Ok(Some(again(entry))),
         // Clients have passed its position. If only some of them lack it, all are told `limited`.
-        (false, true) => view.progress.timeline.skip(),
-        (true, false) => entry.was_shown = true,
+        (false, true) if !member.hidden_unread.lock().remove(&row.position) => {
+            view.progress.timeline.skip()
+        }
+        (true, false) => {
+            entry.was_shown = true;
+            member.hidden_unread.lock().insert(row.position);
+        }
         _ => {}
     }
     if is_shown_now != after.is_shown() {
@@ -268,6 +284,7 @@ pub(super) fn prune(
         let key = member.tables.key(extent.first.to_be_bytes());
         database.delete(TIMELINE, &key)?;
         database.delete(ANCHORS, &key)?;
+        member.hidden_unread.lock().remove(&extent.first);
         extent.first += 1;
     }
     if keep == 0 {

@@ -93,8 +93,13 @@ impl Member {
         is_enough: impl Fn(&Count) -> bool + Sync,
     ) -> Result<(Marked, usize), Miss> {
         let mut residents = self.before_witnesses(self.contacts.lock().feeder_first());
-        let count = residents.len();
-        residents.rotate_left(turn % count);
+        let mut takers = residents.len();
+        // All the other residents may be hostile, and a list that decides nothing could make the member give up.
+        if is_appeal {
+            residents.sort_by_key(|it| !self.policy.witnesses().contains(it));
+            takers = self.policy.witnesses().len();
+        }
+        residents[..takers].rotate_left(turn % takers);
         let ask = async |resident: ServerName| {
             let (witnesses, threshold) = match is_appeal {
                 true => (Vec::new(), 0),

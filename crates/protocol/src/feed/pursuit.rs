@@ -17,8 +17,8 @@ pub struct Pursuit {
     pauses: Backoff,
     appeal_at: Time,
     appeal_pauses: Backoff,
-    /// How many residents have been passed over.
-    turn: usize,
+    /// How many attempts have failed: those that were no appeals, and the others.
+    turns: [usize; 2],
     /// Since when every answer of the witnesses has left the matter open.
     discord_since: Option<Time>,
 }
@@ -26,9 +26,9 @@ pub struct Pursuit {
 /// The next question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attempt {
-    /// How many of the residents to pass over, from the feeder on.
+    /// How many servers to pass over: residents from the feeder on, or in an appeal the witnesses.
     pub turn: usize,
-    /// Whether the member puts that resident's question to the witnesses itself.
+    /// Whether the member puts that server's question to the witnesses itself.
     pub is_appeal: bool,
 }
 
@@ -52,7 +52,7 @@ impl Pursuit {
             pauses: Backoff::new(&timers.feed.member_pursuit),
             appeal_at: now + appeal_pauses.fail(random),
             appeal_pauses,
-            turn: 0,
+            turns: [0; 2],
             discord_since: None,
             timers,
         }
@@ -65,7 +65,8 @@ impl Pursuit {
 
     /// That attempt.
     pub fn attempt(&self, now: Time) -> Attempt {
-        Attempt { turn: self.turn, is_appeal: self.appeal_at <= now }
+        let is_appeal = self.appeal_at <= now;
+        Attempt { turn: self.turns[usize::from(is_appeal)], is_appeal }
     }
 
     /// Notes what an attempt has brought. Returns whether to give up.
@@ -80,7 +81,8 @@ impl Pursuit {
             }
             return false;
         }
-        (self.due, self.turn) = (now + self.pauses.fail(random), self.turn + 1);
+        self.due = now + self.pauses.fail(random);
+        self.turns[usize::from(made.is_appeal)] += 1;
         if !made.is_appeal {
             return false;
         }
@@ -119,6 +121,8 @@ mod tests {
             assert_eq!(made[1].1, Attempt { turn: 1, is_appeal: false });
             let appeals = Vec::from_iter(made.iter().filter(|it| it.1.is_appeal).map(|it| it.0));
             assert!((22..=40).contains(&appeals[0]) && appeals.len() <= 9, "{appeals:?}");
+            let turns = made.iter().filter(|it| it.1.is_appeal).map(|it| it.1.turn);
+            assert!(turns.eq(0..appeals.len()), "each witness must get its turn");
             assert!(has_given_up && appeals[appeals.len() - 1] >= appeals[0] + 600);
         }
     }

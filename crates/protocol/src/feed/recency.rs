@@ -70,8 +70,13 @@ impl Recency {
     }
 
     /// Whether heads of this age are complete enough to leave a branch for. Witnesses sign an old branch as readily.
-    pub fn is_as_fresh(&self, now: Time, theirs: Age) -> bool {
-        theirs.complete <= self.least_age(now).complete && theirs.complete < Duration::MAX
+    ///
+    /// A rewind withholds all that has come since, so it waits until the present heads have had their chance to go on.
+    pub fn may_leave(&self, now: Time, theirs: Age, is_rewind: bool, timers: &Timers) -> bool {
+        let ours = self.least_age(now).complete;
+        theirs.complete <= ours
+            && theirs.complete < Duration::MAX
+            && (!is_rewind || ours >= timers.feed.feed_overdue)
     }
 
     /// Whether the member must say that it may lack events.
@@ -165,10 +170,18 @@ mod tests {
     #[test]
     fn a_member_leaves_a_branch_only_for_heads_that_are_as_complete() {
         let ours = Recency::proven(at(100), aged(1));
+        let timers = &Timers::DEFAULT;
         let lagging = Age { complete: Duration::from_secs(20), ..aged(0) };
         let all = [aged(0), aged(3), aged(4), lagging, UNKNOWN];
-        assert_eq!(all.map(|it| ours.is_as_fresh(at(102), it)), [true, true, false, false, false]);
-        assert!(!Recency::default().is_as_fresh(at(0), UNKNOWN));
+        assert_eq!(
+            all.map(|it| ours.may_leave(at(102), it, false, timers)),
+            [true, true, false, false, false]
+        );
+        assert!(!Recency::default().may_leave(at(0), UNKNOWN, false, timers));
+        assert_eq!(
+            [100, 101].map(|it| ours.may_leave(at(it), aged(0), true, timers)),
+            [false, true]
+        );
     }
 
     #[test]
@@ -198,7 +211,7 @@ mod tests {
     fn restored_heads_are_stale_until_they_are_proven_and_give_way_to_no_older_ones() {
         let (timers, mut recency) = (&Timers::DEFAULT, Recency::restored(at(100), aged(0)));
         assert!(recency.is_stale(at(100), timers));
-        assert!(!recency.is_as_fresh(at(101), aged(20)));
+        assert!(!recency.may_leave(at(101), aged(20), false, timers));
         recency.note_move(at(101), aged(20), false);
         assert!(recency.is_stale(at(101), timers));
         recency.note_move(at(102), aged(0), false);

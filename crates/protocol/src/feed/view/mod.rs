@@ -42,6 +42,8 @@ pub struct View {
     trail: Trail,
     gaps: Vec<Gap>,
     pending: Vec<Pending>,
+    /// Whether one of those is not in the timeline.
+    lacks_pending: bool,
     limitations: u64,
     gaps_given_up: u64,
 }
@@ -120,8 +122,8 @@ impl Default for View {
 impl View {
     /// Begins at the `prev_events` of a verified join, in the order of their IDs.
     pub fn new(heads: Vec<EventId>) -> Self {
-        let (gaps, pending, limitations, gaps_given_up) = Default::default();
-        Self { trail: Trail::new(heads), gaps, pending, limitations, gaps_given_up }
+        let (gaps, pending, lacks_pending, limitations, gaps_given_up) = Default::default();
+        Self { trail: Trail::new(heads), gaps, pending, lacks_pending, limitations, gaps_given_up }
     }
 
     /// Begins at heads whose timeline may lack events since the heads `base`.
@@ -151,6 +153,11 @@ impl View {
         &self.pending
     }
 
+    /// Whether the timeline lacks events that the member is still asking for.
+    pub fn lacks_events(&self) -> bool {
+        !self.gaps.is_empty() || self.lacks_pending && !self.pending.is_empty()
+    }
+
     /// Rises whenever the timeline may have come to lack an event for good. Readers are then told `limited`.
     pub fn limitations(&self) -> u64 {
         self.limitations
@@ -159,6 +166,11 @@ impl View {
     /// Rises with each gap that is left open for good. It may hold redactions of anything before it.
     pub fn gaps_given_up(&self) -> u64 {
         self.gaps_given_up
+    }
+
+    /// Whether a move to other heads would start from earlier ones than the present.
+    pub fn would_rewind(&self, count: &Count) -> bool {
+        self.start_of(count).is_ok_and(|(start, _)| start.number < self.trail.present.number)
     }
 
     /// Moves to a question's heads. `is_as_fresh` says whether the witnesses find those as fresh as the present ones.
@@ -441,9 +453,10 @@ impl View {
         }
         // The mark of an event that we lack serves only to overrule a page's older one.
         if self.gaps.is_empty() {
-            let lacking =
-                ledger.select(Selection::Unstored).into_iter().filter(|id| !self.is_pending(id));
-            lacking.for_each(|id| ledger.set_entry(&id, Entry::default()));
+            let (pending, others): (Vec<_>, Vec<_>) =
+                ledger.select(Selection::Unstored).into_iter().partition(|id| self.is_pending(id));
+            others.iter().for_each(|id| ledger.set_entry(id, Entry::default()));
+            self.lacks_pending = !pending.is_empty();
         }
     }
 

@@ -120,3 +120,53 @@ impl Count<'_> {
         self.question.bases.get(base).map_or(unknown, |_| self.level(base))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roomstate_certificate::marks::{Mark, Span, Word};
+    use roomstate_certificate::{Attestation, Freshness};
+    use roomstate_event::SigningKey;
+
+    use super::*;
+
+    const ID: EventId = EventId::from_bytes([1; 32]);
+
+    fn answer((server, judgement): (&str, Judgement)) -> Answer {
+        let (state_hash, members, sources) = (Hash::EMPTY, Hash::EMPTY, BTreeSet::new());
+        let attestation =
+            Attestation { create: ID, heads: vec![ID], state_hash, members, entries: 1, sources };
+        let key = SigningKey::from_seed(server, "ed25519:1", [1; 32]);
+        let word = Word::Attestation(attestation.sign(Freshness::UNKNOWN, &key));
+        Answer {
+            word,
+            levels: Vec::new(),
+            marks: vec![Some(Mark { judgement, is_in: true, new_for: 0 })],
+        }
+    }
+
+    #[test]
+    fn a_notary_s_mark_that_the_feeder_contradicts_needs_a_second_family() {
+        use Judgement::{Hidden, Shown};
+        let events = vec![Listed { id: ID, state_hash: Hash::EMPTY }];
+        let question =
+            Question { create: ID, heads: vec![ID], bases: Vec::new(), span: Span::ALL, events };
+        for (notaries, expected) in [
+            (&[("a", Shown)][..], Some(Shown)),
+            (&[("a", Hidden)], None),
+            (&[("a", Hidden), ("b", Shown)], Some(Shown)),
+            (&[("a", Hidden), ("a2", Hidden)], None),
+            (&[("a", Hidden), ("b", Hidden)], Some(Hidden)),
+        ] {
+            let answers = Vec::from_iter(notaries.iter().copied().map(answer));
+            let count = Count::of_checked(&question, answers.iter().collect(), 1).unwrap();
+            let are_independent = |one: &str, other: &str| one[..1] != other[..1];
+            let seconded =
+                Agreement::from(count).seconded(&answer(("feeder", Shown)), are_independent);
+            assert_eq!(
+                seconded.count().facts().next().unwrap().judgement,
+                expected,
+                "{notaries:?}"
+            );
+        }
+    }
+}

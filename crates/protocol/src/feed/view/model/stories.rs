@@ -113,6 +113,50 @@ fn witnesses_cannot_give_a_redaction_more_reach_than_its_power_levels() {
 }
 
 #[test]
+fn a_question_about_the_present_heads_brings_loose_messages_and_is_no_move() {
+    let run = &mut begin();
+    let head = add(run, BY_BOB, 1);
+    moves(run, [1, head, head], true).unwrap();
+    let (before, message, ban) = (run.view.clone(), add(run, BY_BOB, 1), add(run, BAN_OF_ALICE, 1));
+    moves(run, [head, head, message | ban], false).unwrap();
+    assert_eq!((&run.view, run.disk.all_that(|it| it.is_stored)), (&before, head | message));
+}
+
+#[test]
+fn a_removed_member_gets_its_last_events_and_their_effects_by_pages() {
+    let run = &mut begin();
+    let (message, ban) = (add(run, BY_ALICE, 1), add(run, BAN_OF_ALICE, 1));
+    moves(run, [1, message, message], true).unwrap();
+    run.view.move_by_gap(&mut run.disk, ids(message | ban));
+    assert!(run.view.lacks_events());
+    take_page(run, answered(run, [message, message | ban, message | ban]));
+    assert_eq!((run.view.lacks_events(), run.disk.all_that(Entry::is_shown)), (false, ban));
+}
+
+#[test]
+fn a_pending_event_is_lacking_only_if_it_is_not_stored() {
+    let run = &mut begin();
+    let [vanished, other] = [(); 2].map(|()| add(run, BY_BOB, 1));
+    moves(run, [1, vanished, vanished], true).unwrap();
+    moves(run, [1, other, other], true).unwrap();
+    assert!(!run.view.pending().is_empty() && !run.view.lacks_events());
+    let withheld = add(run, BY_BOB, other);
+    run.disk.at_hand = 0;
+    moves(run, [other, withheld, withheld], true).unwrap();
+    assert!(run.view.gaps().is_empty() && run.view.lacks_events());
+}
+
+#[test]
+fn a_member_whose_operator_gives_up_its_witnesses_may_leave_a_ban_behind() {
+    let run = &mut begin();
+    let (ban, other) = (add(run, BAN_OF_ALICE, 1), add(run, BY_BOB, 1));
+    moves(run, [1, ban, ban], true).unwrap();
+    assert_eq!(moves(run, [1, other, other], true), Err(Refusal::MayLackRestriction));
+    run.view.forget_restrictions();
+    assert_eq!(moves(run, [1, other, other], true), Ok(()));
+}
+
+#[test]
 fn a_view_is_stored_as_json() {
     let run = &mut begin();
     let ban = add(run, BAN_OF_ALICE, 1);
