@@ -222,11 +222,11 @@ impl View {
             self.withhold_loose(ledger, source.base);
         }
         match said.level {
-            Level::Safe if !said.is_far => self.open_gap(start.heads),
-            Level::Whole if said.is_crossed => self.limitations += 1,
+            Level::Safe if !said.is_far => self.open_gap(start.heads.clone()),
+            Level::Whole if said.is_crossed => self.note_unlisted(source.at),
             _ => {}
         }
-        let restrictions = self.trail.restrictions_after(self.trail.present.number - 1).collect();
+        let restrictions = self.trail.restrictions_after(source.at - 1).collect();
         self.keep_limits(ledger);
         Ok(Moved { may_drop, is_complete, restrictions })
     }
@@ -264,7 +264,9 @@ impl View {
             self.gaps[index].fetched +=
                 usize::from(!was_stored && ledger.entry(&tally.id).is_stored);
         }
-        self.limitations += u64::from(said.is_crossed || said.is_far);
+        if said.is_crossed || said.is_far {
+            self.note_unlisted(source.at);
+        }
         match from {
             Some(_) if self.gaps[index].fetched > LARGEST_GAP => self.give_up_gap(gap.to.number),
             Some(PageKey { timestamp, id }) => self.gaps[index].known_from = Some((timestamp, id)),
@@ -308,8 +310,8 @@ impl View {
     /// Ends the gap of one move, on which the witnesses have long differed. Their silence is no reason.
     pub fn give_up_gap(&mut self, number: MoveNumber) {
         self.gaps.retain(|it| it.to.number != number);
-        self.trail.forbid_going_before(number);
-        (self.limitations, self.gaps_given_up) = (self.limitations + 1, self.gaps_given_up + 1);
+        self.gaps_given_up += 1;
+        self.note_unlisted(number);
     }
 
     /// The same for the pending events of one base. Those that are withheld stay so.
@@ -371,22 +373,22 @@ impl View {
             (ledger.is_restriction(&id), source.at == self.trail.present.number);
         let may_restrict = is_restriction != Some(false) && judgement != Some(Judgement::Rejected);
 
+        // Any other loose event comes once it is merged, and so comes only once.
+        let comes_loose = judgement == Some(Judgement::Shown) && ledger.may_come_loose(&id);
+        // But earlier heads may lead to a pending one, and after a rewind to those it would pass for old.
+        let is_kept_loose =
+            !source.is_page && (comes_loose || old.is_stored || self.is_pending(&id));
+
         let mut entry = old;
         if old.mark.is_none_or(|it| it.at <= source.at) {
             entry.mark = mark.or(old.mark);
             entry.is_withheld = match mark {
+                Some(it) if !it.is_in && is_kept_loose && !comes_loose && !old.is_shown() => true,
                 Some(_) => old.is_withheld && !is_present,
                 None => old.is_withheld || !old.is_stored,
             };
         }
-        // Any other loose event comes once it is merged, and so comes only once.
-        let is_wanted = |mark: Decided| {
-            mark.is_in
-                || !source.is_page
-                    && mark.judgement == Judgement::Shown
-                    && is_restriction != Some(true)
-                    && ledger.may_come_loose(&id)
-        };
+        let is_wanted = |mark: Decided| mark.is_in || is_kept_loose && is_restriction != Some(true);
         let is_due = mark.is_some_and(is_wanted) && tally.is_new == Some(true);
         entry.is_stored |= is_due && is_restriction.is_some();
         ledger.set_entry(&id, entry);
@@ -439,7 +441,12 @@ impl View {
     fn begin_timeline(&mut self, ledger: &mut impl Ledger) {
         ledger.clear();
         (self.gaps, self.pending) = Default::default();
-        self.trail.forbid_going_before(self.trail.present.number);
+        self.note_unlisted(self.trail.present.number);
+    }
+
+    /// A move has added events that no list will name. Any of them may be a restriction.
+    fn note_unlisted(&mut self, number: MoveNumber) {
+        self.trail.forbid_going_before(number);
         self.limitations += 1;
     }
 

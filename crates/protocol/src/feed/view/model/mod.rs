@@ -82,8 +82,8 @@ impl Ledger for Disk {
         self.entries.clear();
     }
 
-    fn may_come_loose(&mut self, _: &EventId) -> bool {
-        true
+    fn may_come_loose(&mut self, id: &EventId) -> bool {
+        !index(id).is_multiple_of(5)
     }
 
     fn is_restriction(&mut self, id: &EventId) -> Option<bool> {

@@ -125,8 +125,9 @@ fn a_question_about_the_present_heads_brings_loose_messages_and_is_no_move() {
 #[test]
 fn a_removed_member_gets_its_last_events_and_their_effects_by_pages() {
     let run = &mut begin();
-    let (message, ban) = (add(run, BY_ALICE, 1), add(run, BAN_OF_ALICE, 1));
+    let message = add(run, BY_ALICE, 1);
     moves(run, [1, message, message], true).unwrap();
+    let ban = add(run, BAN_OF_ALICE, 1);
     run.view.move_by_gap(&mut run.disk, ids(message | ban));
     assert!(run.view.lacks_events());
     take_page(run, answered(run, [message, message | ban, message | ban]));
