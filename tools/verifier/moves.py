@@ -1,4 +1,4 @@
-"""What a member checks in an update of its feed: "Checked moves" in docs/protocol/msc.md."""
+"""What a member checks in an update of its feed: "The feed" in docs/protocol/msc.md."""
 
 from collections import Counter
 from collections.abc import Iterator

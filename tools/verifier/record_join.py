@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records the test vectors in docs/vectors/join: what real servers send in a join, and in the feed after it.
+"""Records the test vectors in docs/vectors/join and docs/vectors/feed: what real servers send in a join, and in the feed after it.
 
     tools/verifier/record_join.py target/debug/roomstate [FOLDER]...
 
@@ -185,7 +185,14 @@ def record(status):
         files[f"{role}.reply"] = federation("POST", role, room, "statement", {"heads": parents}).read()
     files |= {f"{n}.statement": decode(text) for n, text in enumerate(status["statements"], 1)}
     files["room-keys.jsonl"] = local("sender", f"/rooms/{room}/keys")
-    with federation("POST", "sender", room, "updates", {"join": join, "bases": [{"heads": parents}], **POLICY}) as feed:
+    return files
+
+
+def record_feed(status):
+    """The files of a feed that begins at a join, with those of the join that it takes to check them."""
+    room, join, parents = status["room_id"], status["event_id"], status["prev_events"]
+    files = {name: it for name, it in record(status).items() if name in ["keys.json", "policy.json", "join.json", "join.cert"]}
+    with federation("POST", "sender", room, "updates", {"join": join, "bases": [{"heads": sorted(parents)}], **POLICY}) as feed:
         send("sender", room, "m.room.message", {"msgtype": "m.text", "body": "Welcome aboard"})
         files["feed.bin"], until = b"", time.monotonic() + 2.5
         while time.monotonic() < until:
@@ -209,18 +216,19 @@ def cases(join, parent):
 
 
 JOINS = {f"v{version}": partial(public_join, version) for version in ["8", "10", "12"]}
-JOINS |= {"v12-restricted": restricted_join, "v12-old-auth": join_on_old_rules}
+JOINS |= {"v12-restricted": restricted_join, "v12-old-auth": join_on_old_rules, "feed": JOINS["v12"]}
 
 for name in sys.argv[2:] or JOINS:
     with tempfile.TemporaryDirectory() as scratch, chdir(scratch), ExitStack() as servers:
         start_residents(servers)
         status = JOINS[name]()
-        files = record(status)
-    folder = VECTORS / name
+        files = record_feed(status) if name == "feed" else record(status)
+    folder = (VECTORS.parent if name == "feed" else VECTORS) / name
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     with chdir(folder):
         for file, data in files.items():
             Path(file).write_bytes(data)
-        lines = map(canonical, cases(status["event_id"], status["prev_events"][0]))
-        Path("cases.jsonl").write_bytes(b"\n".join(lines) + b"\n")
+        if name != "feed":
+            lines = map(canonical, cases(status["event_id"], status["prev_events"][0]))
+            Path("cases.jsonl").write_bytes(b"\n".join(lines) + b"\n")

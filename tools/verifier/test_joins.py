@@ -107,17 +107,6 @@ class Honest(EachVector):
         check_create_json(canonical(whole), copy, 11)
         self.assertRaises(Refused, check_create_json, canonical(whole | {"origin": "other.org"}), copy, 11)
 
-    def test_the_feed_goes_on_from_the_joins_parents(self):
-        for vector in self.each():
-            joined, heads, shown = vector.verify(), sorted(vector.join["prev_events"]), {}
-            for message in feed_messages(vector.files["feed.bin"]):
-                move, events = verify_update(message, joined.finding.room, CONTACT, vector.trust, heads)
-                self.assertTrue(move.is_whole)
-                heads = move.heads
-                shown |= {it.id: it.json["content"].get("body") for it in events if (it.id, "shown") in move.added}
-            self.assertIn("Welcome aboard", shown.values())
-            self.assertIn(joined.record.id, shown)
-
 
 class ChangedBytes(EachVector):
     def test_a_certificate_that_is_signed_again(self):
@@ -150,17 +139,41 @@ class ChangedBytes(EachVector):
                 if or_none(verify_reply, changed, witness, vector.join["prev_events"], vector.trust.keys):
                     self.assertLess(at, original.index(b"RSC") - 1)
 
-    def test_an_update(self):
+
+class Feed(unittest.TestCase):
+    def setUp(self):
+        files = {path.name: path.read_bytes() for path in (VECTORS.parent / "feed").iterdir()}
+        self.trust = Trust(json.loads(files["keys.json"]), **json.loads(files["policy.json"]))
+        self.finding = Certificate.verify_sender(files["join.cert"], self.trust.keys).finding
+        self.join, self.updates = json.loads(files["join.json"]), [*feed_messages(files["feed.bin"])]
+
+    def verify(self, update, **changes):
+        given = {"feeder": CONTACT, "trust": self.trust, "base": sorted(self.join["prev_events"])}
+        return verify_update(update, self.finding.room, **given | changes)
+
+    def test_it_goes_on_from_the_joins_parents(self):
+        heads, shown = sorted(self.join["prev_events"]), {}
+        for update in self.updates:
+            move, events = self.verify(update, base=heads)
+            self.assertTrue(move.is_whole)
+            heads = move.heads
+            shown |= {it.id: it.json for it in events if (it.id, "shown") in move.added}
+        self.assertIn("Welcome aboard", [it["content"].get("body") for it in shown.values()])
+        self.assertIn(self.join["hashes"], [it["hashes"] for it in shown.values()])
+
+    def test_an_update_with_each_byte_changed(self):
         """A copy's signatures are not proven, and a feeder can always withhold a copy."""
-        vector = Vector(VECTORS / "v12")
-        context = vector.certificate.finding.room, CONTACT, vector.trust, sorted(vector.join["prev_events"])
-        original = next(feed_messages(vector.files["feed.bin"]))
-        move, events = verify_update(original, *context)
+        move, events = self.verify(self.updates[0])
         self.assertTrue(events)
-        for at, changed in with_each_byte_changed(original):
-            if found := or_none(verify_update, changed, *context):
+        for at, changed in with_each_byte_changed(self.updates[0]):
+            if found := or_none(self.verify, changed):
                 self.assertEqual(found[0], move, at)
                 self.assertTrue(all(it.json in [honest.json for honest in events] for it in found[1]), at)
+
+    def test_an_update_from_another_feeder_or_with_too_few_witnesses(self):
+        self.assertRaisesRegex(Refused, "another room or sender", self.verify, self.updates[0], feeder=self.trust.witnesses[0])
+        trust = self.trust._replace(witnesses=self.trust.witnesses[:1])
+        self.assertRaisesRegex(Refused, "witnesses vouch", self.verify, self.updates[0], trust=trust)
 
 
 class Forgeries(EachVector):
@@ -241,15 +254,6 @@ class Forgeries(EachVector):
             witness = vector.trust.witnesses[0]
             replies = {witness: vector.replies[witness], CONTACT: vector.files["sender.reply"]}
             self.refuse("only 1 witnesses", vector, replies=replies, trust=vector.trust._replace(witnesses=[*replies]))
-
-    def test_an_update_from_another_feeder_or_with_too_few_witnesses(self):
-        for vector in self.each():
-            update, room = next(feed_messages(vector.files["feed.bin"])), vector.certificate.finding.room
-            for fault, feeder, trust in [
-                ("another room or sender", vector.trust.witnesses[0], vector.trust),
-                ("witnesses vouch", CONTACT, vector.trust._replace(witnesses=vector.trust.witnesses[:1])),
-            ]:
-                self.assertRaisesRegex(Refused, fault, verify_update, update, room, feeder, trust, sorted(vector.join["prev_events"]))
 
     def test_the_proof_of_another_entry(self):
         for vector in self.each():

@@ -5,11 +5,10 @@ import io
 import json
 from dataclasses import dataclass, field
 
-from nacl.signing import SigningKey
-
 from lib.federation import in_room
 from lib.members import Front
 from lib.scenarios import CONTROL, FOLDER, require, set_up
+from nacl.signing import SigningKey
 
 QUESTION, ANSWER = b"RSC\x01\x01\x0a", b"RSC\x01\x01\x0b"
 PURPOSE = b"roomstate\0\x05\x01"
