@@ -270,6 +270,7 @@ impl Oracle<'_> {
             let is_rejected = resolved(&mut self.room, id).verdict.is_err();
             assert_eq!(marks[id].judgement == Judgement::Rejected, is_rejected);
         }
+        self.check_descent(&heads, random);
         let shown_now = self.shown(&heads);
         assert!(shown_now.iter().all(|(id, it)| marks[id].judgement == *it));
 
@@ -303,6 +304,28 @@ impl Oracle<'_> {
             }
         }
         overtaken
+    }
+
+    /// A question about descent has bases in which one event may lead to another, and gets no level and no judgement.
+    fn check_descent(&mut self, heads: &[EventId], random: &mut StdRng) {
+        let bases =
+            [1, 5].map(|count| Vec::from_iter(self.ids.choose_multiple(random, count).copied()));
+        let absent = EventId::from_bytes([7; 32]);
+        let events = self.ids.iter().copied().chain([absent]).map(Listed::bare).collect();
+        let asked = Question { events, ..question(&mut self.room, heads, &bases, &[]) };
+        let (node, room_id) = (&self.scene.residents[0], &self.scene.room_id);
+        let answer = ask(&self.asker.server, node, room_id, &asked).unwrap().answer;
+        let marks = Vec::from_iter(answer.marks.into_iter().map(Option::unwrap));
+        assert!(marks.iter().all(|it| it.judgement == Judgement::Wait));
+        assert!(answer.levels.iter().all(|it| it.level == Level::None));
+        let expected = |of| [self.ancestry(of), vec![false]].concat();
+        assert_eq!(Vec::from_iter(marks.iter().map(|it| it.is_in)), expected(heads));
+        for (index, base) in bases.iter().enumerate() {
+            assert_eq!(
+                Vec::from_iter(marks.iter().map(|it| !it.is_new_for(index))),
+                expected(base)
+            );
+        }
     }
 
     fn effect(&self, id: &EventId) -> Effect {
