@@ -181,6 +181,7 @@ def message_comes_once_across_a_handover():
         room.links.cut_off(member, near, witness)
         time.sleep(1)
         room.await_shown(member, message := near.say(room.id))
+        reader.read()
         room.links.cut_off(near, witness)
         time.sleep(1)
         room.await_shown(member, room.admin.say(room.id), 60)
@@ -434,6 +435,7 @@ def message_comes_once_after_it_has_left_a_short_timeline():
         room.links.cut_off(member, near, witness)
         time.sleep(1)
         room.await_shown(member, message := near.say(room.id))
+        reader.read()
         room.links.cut_off(near, witness)
         time.sleep(1)
         for _ in range(6):
