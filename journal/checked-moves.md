@@ -4,7 +4,7 @@
 and the member's judge is a second copy of the resident's, which has bred many bugs. Seals also end at a gap, so there are no members beyond one.
 
 **Decision.** One server proposes a move of the heads, and lists its events. Each witness signs its own *mark* for every event, and a *level* for each *base*, which says how complete the list is for a member at those heads.
-A member believes each fact that `threshold` witnesses state alike. `certificate::marks` has the messages, and `protocol::feed::view` all of the member's rules. The feed does not use them yet.
+A member believes each fact that `threshold` witnesses state alike. `certificate::marks` has the messages, and `protocol::feed::view` all of the member's rules.
 
 **Options that lost.**
 
@@ -88,3 +88,41 @@ The list is judged in jobs of 128 events, behind joins.
 
 The first draft grouped all searched events by sender whenever a move had a leave or a ban, and in a large room nearly every round has one. Now it collects only the events of the users concerned.
 A long move still takes one pass for each 64 causes, in one job, and nothing is cached between questions. That is where to look if witnesses are slow after a heal.
+
+## The member
+
+`node/src/member/moves.rs` runs the rules on the member's tables. An update is one transaction with the state, the marks, the events and the view, and causes no request. The member's own judge had about 2,000 lines, and is deleted.
+
+**The ledger writes nothing while a rule works.** A rule may set an entry and clear it again, as it does for each loose event that it does not store. So the rule works on an overlay, and only the net changes are stored.
+A second table orders the marks by kind and move, which gives each selection as one range. The other choice was to keep marks in the timeline's rows. Then every new mark would rewrite an event, and events that the member lacks would need a table anyway.
+
+**A question about the present heads is no move.** A feeder repeats the heads every few seconds for fresher times. As moves, those would have cost a commit each, and would have filled the 16 earlier stops with copies of the present.
+
+**Only plain shown messages come loose.** A loose redaction or a hidden message is stored once it is merged, so that it comes once, and a redaction is shown and obeyed together. A loose event from before the join is not shown, since witnesses mark an old one as they do a new one.
+The model found a hole in this at seed 351. An event was pending, then dropped, and so not stored. A rewind then went to heads that led to it, and it passed for old. Now such an event is stored and withheld.
+
+**No rewind goes over a crossing.** The list of a crossed move lacks the restrictions inside the gap, so nothing checks them in a rewind. The model had missed that in 60,000 runs, and found it at seed 11,188 once the changes above had altered its course.
+
+| After these changes, 30,000 runs each | Whole history | With gaps |
+|---|---|---|
+| A broken promise | 0 | 0 |
+| The member reaches the last heads | all | 99.55% |
+| … with no gap open and nothing pending | all | 92.5% |
+
+**The feed waits while pending events are asked about.** Their marks count only at the present heads. A busy room moves five times a second, so every answer would have come too late. The wait is one round trip, and two seconds at most.
+The other choice was to take marks at earlier heads if only calm moves had come since. But a merge without any restriction can put an old ban in force again, so no move is calm for sure.
+
+**A rewind waits until the heads are overdue.** Two feeds can start from the same base. The slower one's update is then a rewind, which withholds all that the other has brought.
+
+**`limited` is the last resort for an event that is shown again.** The simulation demands every event once and no `limited`, and one seed in six broke that after a rewind. The member now remembers whether any reader has passed the event while it was shown, and whether any has while it was hidden.
+It says `limited` only if both are so. Otherwise the event returns in its place, or comes again at the end.
+
+**A redaction whose power levels are not at hand is pending.** Mostly it cites the present ones, or some in the timeline. Fetching others within the update would let any moderator hold up every member's feed.
+
+**Giving up takes the witnesses' word.** A resident chooses the list, and a list can be made to decide nothing. So after 30 s the member takes the list from each of its witnesses in turn, and only those answers count towards the ten minutes.
+Their silence ends nothing, unless they go on signing the feed: the events must then have vanished.
+
+**A removed member's last move is a gap.** Its new heads are its own together with the removal, so they keep every restriction without anybody's word, and pages bring the rest. No second kind of move was needed.
+
+**The migration rewrites no event.** An old row has all that a mark says, and stands for one until the event is marked again. Only loose and suspect events get marks at the start.
+An open gap is kept, from its old base to the present heads. Ending it with `limited` would have meant emptying the timeline, since the gap may hold redactions of anything before it.

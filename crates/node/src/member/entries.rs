@@ -24,7 +24,7 @@ pub(super) struct Entry {
     pub is_repeat: bool,
     /// Whether it has filled a gap, so that newer events lie before it.
     pub is_backfilled: bool,
-    /// Whether it has been shown, and was hidden later.
+    /// Whether a reader may have got it before it was hidden.
     pub was_shown: bool,
 }
 

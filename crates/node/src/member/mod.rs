@@ -40,6 +40,7 @@ mod own_copies;
 mod own_joins;
 mod own_tips;
 mod parents;
+mod passers;
 mod pending;
 mod plans;
 mod policy;
@@ -63,7 +64,7 @@ mod transactions;
 mod updates;
 mod whole_state;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -206,8 +207,7 @@ pub struct Inner {
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
     whole_state: Mutex<Weak<Mutex<WholeState>>>,
-    /// The positions of shown events that have been hidden in this run, and that no reader has passed since.
-    hidden_unread: Mutex<BTreeSet<u64>>,
+    passers: Mutex<passers::Passers>,
     /// Rung when content has been erased from the timeline.
     erased: tokio::sync::Notify,
     /// Whoever holds a receiver waits for the feed. The bell is rung for each new one.
@@ -545,6 +545,7 @@ impl Member {
             in_step: Mutex::new(
                 view.progress.certificate.is_none().then_some((view.progress.join, 0)),
             ),
+            passers: Mutex::new(passers::Passers::new(view.progress.timeline.next)),
             view: watch::Sender::new(view),
             writing: Mutex::default(),
             moving: tokio::sync::Mutex::default(),
@@ -563,7 +564,6 @@ impl Member {
             judging: tokio::sync::Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
-            hidden_unread: Mutex::default(),
             erased: tokio::sync::Notify::new(),
             feed_users: watch::Sender::default(),
             has_feed_user: tokio::sync::Notify::new(),

@@ -108,7 +108,7 @@ impl Member {
     ) -> Result<Vec<StoredEvent>, MemberError> {
         self.read(move |member, database, view| {
             let (held, mut events) = (view.progress.timeline, Vec::new());
-            member.note_read(positions.clone());
+            member.passers.lock().note_read(positions.start..positions.end.min(held.next));
             for position in positions.start.max(held.first)..positions.end.min(held.next) {
                 events.extend(entry_at(member, database, position)?.map(|it| stored(position, it)));
             }

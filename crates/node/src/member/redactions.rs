@@ -11,7 +11,7 @@ use roomstate_store::Database;
 
 use super::entries::{Entry, entry_at, entry_of, store};
 use super::progress::REDACTED;
-use super::{Cursor, Inner, Member, MemberError};
+use super::{Cursor, Inner, Member, MemberError, View, timeline};
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
 
 const TIMELINE_STEP: u64 = 1000;
@@ -63,7 +63,10 @@ impl Member {
     ) -> Result<(Vec<EventId>, Cursor), MemberError> {
         let mut targets = Vec::new();
         loop {
-            let page = self.timeline(Some(cursor), TIMELINE_STEP).await?;
+            let read = move |member: &Inner, database: &mut Database, view: &View| {
+                timeline::page(member, database, view, (Some(cursor), TIMELINE_STEP))
+            };
+            let page = self.read(read).await?;
             targets.extend(page.events.iter().filter_map(|event| event.pdu.redacts()));
             if std::mem::replace(&mut cursor, page.next) == cursor {
                 return Ok((targets, cursor));

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::ops::Range;
 
 use roomstate_certificate::JudgedEvent;
 use roomstate_certificate::marks::Judgement;
@@ -14,6 +13,7 @@ use roomstate_store::Database;
 use super::entries::{Entry, Row, entry_at, position_of, store};
 use super::extent::{Cursor, Extent};
 use super::ledger::{self, Change, Changes};
+use super::passers::Return;
 use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE};
 use super::updates::Copies;
 use super::{Inner, Member, MemberError, View, forgotten, reach, redactions, transactions};
@@ -22,6 +22,8 @@ use crate::policy_server::is_policy_entry;
 /// Some events of the timeline.
 pub struct TimelinePage {
     pub events: Vec<JudgedEvent>,
+    /// The position at which they begin.
+    start: u64,
     pub next: Cursor,
     /// Whether events between the cursor that was given and these are missing.
     pub is_limited: bool,
@@ -37,22 +39,9 @@ impl Member {
         limit: u64,
     ) -> Result<TimelinePage, MemberError> {
         self.read(move |member, database, view| {
-            let Extent { epoch, first, next, .. } = view.progress.timeline;
-            let wanted = match from {
-                Some(from) => {
-                    Some(from.position).filter(|it| view.progress.owns(from) && *it <= next)
-                }
-                None => Some(next.saturating_sub(limit).max(first)),
-            };
-            let start = wanted.unwrap_or(first).max(first);
-            let (end, mut events) = (next.min(start.saturating_add(limit)), Vec::new());
-            member.note_read(start..end);
-            for position in start..end {
-                events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
-            }
-            let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-            let has_gap = view.progress.moves.lacks_events();
-            Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited, has_gap })
+            let page = page(member, database, view, (from, limit))?;
+            member.passers.lock().note_read(page.start..page.next.position);
+            Ok(page)
         })
         .await
     }
@@ -71,11 +60,26 @@ impl Member {
     }
 }
 
-impl Inner {
-    /// Notes that a reader passes these positions, and gets none of the events that are hidden there.
-    pub(super) fn note_read(&self, positions: Range<u64>) {
-        self.hidden_unread.lock().retain(|it| !positions.contains(it));
+/// What [`Member::timeline`] gives, without counting as a reader.
+pub(super) fn page(
+    member: &Inner,
+    database: &mut Database,
+    view: &View,
+    (from, limit): (Option<Cursor>, u64),
+) -> io::Result<TimelinePage> {
+    let Extent { epoch, first, next, .. } = view.progress.timeline;
+    let wanted = match from {
+        Some(from) => Some(from.position).filter(|it| view.progress.owns(from) && *it <= next),
+        None => Some(next.saturating_sub(limit).max(first)),
+    };
+    let start = wanted.unwrap_or(first).max(first);
+    let (end, mut events) = (next.min(start.saturating_add(limit)), Vec::new());
+    for position in start..end {
+        events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
     }
+    let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
+    let has_gap = view.progress.moves.lacks_events();
+    Ok(TimelinePage { events, start, next: Cursor { epoch, position: end }, is_limited, has_gap })
 }
 
 /// An event comes a second time only for its content, which a redaction may have erased since.
@@ -211,15 +215,12 @@ fn revise(
         return Ok(Some(again(Entry { event: JudgedEvent { is_shown: true, ..event }, ..entry })));
     }
     match (is_shown_now, after.is_shown()) {
-        (false, true) if !entry.was_shown => return Ok(Some(again(entry))),
-        // Clients have passed its position. If only some of them lack it, all are told `limited`.
-        (false, true) if !member.hidden_unread.lock().remove(&row.position) => {
-            view.progress.timeline.skip()
-        }
-        (true, false) => {
-            entry.was_shown = true;
-            member.hidden_unread.lock().insert(row.position);
-        }
+        (false, true) => match member.passers.lock().show(row.position, entry.was_shown) {
+            Return::InPlace => {}
+            Return::Repeat => return Ok(Some(again(entry))),
+            Return::Limited => view.progress.timeline.skip(),
+        },
+        (true, false) => entry.was_shown = member.passers.lock().hide(row.position),
         _ => {}
     }
     if is_shown_now != after.is_shown() {
@@ -284,7 +285,7 @@ pub(super) fn prune(
         let key = member.tables.key(extent.first.to_be_bytes());
         database.delete(TIMELINE, &key)?;
         database.delete(ANCHORS, &key)?;
-        member.hidden_unread.lock().remove(&extent.first);
+        member.passers.lock().forget(extent.first);
         extent.first += 1;
     }
     if keep == 0 {
