@@ -190,7 +190,7 @@ fn a_folder_of_store_format_2_is_upgraded_in_place_without_a_loss() {
         node.kill();
     }
     let mut records = Database::open(&node.path("data/server.db")).unwrap();
-    assert_eq!(records.get(tables::FOLDER_FORMAT, b"").unwrap(), Some(stamp(7)));
+    assert_eq!(records.get(tables::FOLDER_FORMAT, b"").unwrap(), Some(stamp(8)));
 }
 
 /// Starts on a folder with an earlier stamp, which `is_restored` from a backup or else was left by a crash.
