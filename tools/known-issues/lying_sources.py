@@ -348,18 +348,6 @@ def ban_by_a_server_that_is_down_survives_a_crossing():
     require(entries(server, room) == home.entries(room), "A's state differs from Synapse's")
 
 
-def mislead(other, home, room, parent, auth, state, depth):
-    """A plain member has Synapse build on a gap, with this state after it. Says whether Synapse has."""
-    line = []
-    for step in range(4):
-        line.append(other.event(room, "m.room.message", {}, [event_id(it) for it in line[-1:]] or [parent], auth, depth=depth + step))
-    other.answers = {"/get_missing_events/": {"events": line[2:3]}, "/v1/event/": {"pdus": line[1:2]},
-                     "/state_ids/": {"pdu_ids": state, "auth_chain_ids": []}, "/state/": {"pdus": line[1:2], "auth_chain": []}}
-    has_built = other.push(home, line[3:]) and within(5, lambda: home.has(event_id(line[3])))
-    other.answers = {}
-    return has_built
-
-
 @must_hold
 def plain_member_misleads_no_source_into_a_removal():
     """A plain member has Synapse build on a gap, at which it leaves out a ban and the joins of A's two users. In the control it leaves nothing out."""
@@ -374,7 +362,7 @@ def plain_member_misleads_no_source_into_a_removal():
         await_state(server, room, home.tell(room)), await_event(home, last := server.say(room)), is_whole(home)
         before = entries(server, room)
         state = [it for key, it in before.items() if CONTROL or key[1] not in (server.user, guest, TROLL)]
-        require(within(60, lambda: mislead(other, home, room, last, auth, state, 50)), "Synapse does not take the event")
+        require(within(60, lambda: other.mislead(home, room, last, auth, state, 50)), "Synapse does not take the event")
     await_state(server, room, home.tell(room))
     await_event(home, server.say(room, sender=guest, patience=20))
     eventually(10, lambda: require(entries(server, room) == before == home.entries(room), "the state has changed"))
@@ -395,7 +383,7 @@ def endless_gaps_silence_nobody():
 
     def make_gaps():
         while time.monotonic() < end and not CONTROL:
-            gaps.append(mislead(other, home, room, home.tell(room), auth, [*state.values()], 100 * len(gaps) + 100))
+            gaps.append(other.mislead(home, room, home.tell(room), auth, [*state.values()], 100 * len(gaps) + 100))
             home.tell(room), time.sleep(1)
     attack, times, said = Background(make_gaps), [time.monotonic()], []
     while time.monotonic() < end:
@@ -407,7 +395,7 @@ def endless_gaps_silence_nobody():
     attack.result()
     longest = max(later - earlier for earlier, later in zip(times, [*times[1:], end]))
     within(60, lambda: all(map(home.has, said)))
-    seen = (f"{sum(gaps)} gaps, {len(assumptions(server, room))} crossings, {sum(map(home.has, said))} of {len(said)} messages arrived, "
+    seen = (f"{sum(map(bool, gaps))} gaps, {len(assumptions(server, room))} crossings, {sum(map(home.has, said))} of {len(said)} messages arrived, "
             f"and the longest silence was {longest:.0f} s")
     require(longest < 20 and all(map(home.has, said)), seen)
     return seen

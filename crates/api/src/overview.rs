@@ -153,11 +153,14 @@ pub struct RoomDetail {
     /// How many saved events the room has gone on without, across a gap.
     #[serde(default)]
     pub skipped: usize,
-    /// The setting `assume.from`. Unless it names a server, a gap that nobody can fill stops the room.
+    /// The servers that it follows across gaps, by `assume.from` and `assume.administrators`. Without any, a gap that nobody can fill stops the room.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub assume_from: Vec<ServerName>,
-    /// Why the state of a server in `assume.from` cannot be checked, so that a gap is not crossed, and what to do.
+    /// While keys are missing: the server that made the room, which probably has them, unless it is a notary already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advised_notary: Option<String>,
+    /// Why the state of such a source cannot be checked, so that a gap is not crossed, and what to do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub assume_obstacle: Option<String>,
     /// How many events are resolved from a redacted copy, which will do for them.

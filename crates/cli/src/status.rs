@@ -239,6 +239,10 @@ impl Report {
             || !detail.missing.is_empty()
             || !detail.missing_whole.is_empty()
             || !detail.missing_keys.is_empty();
+        if let Some(name) = detail.advised_notary.as_deref().map(Printable) {
+            let cure = "in `federation.notaries`, if you trust it with that";
+            write!(f, "\n    {name} made the room, and may have the missing keys: name it {cure}")?;
+        }
         if lacks_some && detail.assume_from.is_empty() {
             write!(
                 f,

@@ -56,7 +56,7 @@ use roomstate_node::witness::{Convictions, WitnessClient};
 use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
 use serde_json::{Value, json};
 
-pub use self::assuming::{has_undelivered_setting, stranded_beside};
+pub use self::assuming::{choose_sources, has_undelivered_setting, stranded_beside};
 pub use self::backfill::mend_from_state;
 pub use self::followers::{compare_followers, follower_names};
 pub use self::gaps::{fetch_missing, fetch_with_ancestors};
@@ -151,6 +151,8 @@ impl Matrix {
         self.rooms.for_each_room(move |room| newcomers::keep_meeting(matrix.clone(), room));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| assuming::keep_following(matrix.clone(), room));
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| assuming::keep_returning(matrix.clone(), room));
         self.spawn(greetings::start(self.clone(), self.rooms.all()));
         let matrix = self.clone();
         self.rooms.for_each_room(move |room| {

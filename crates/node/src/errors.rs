@@ -18,7 +18,7 @@ pub(crate) const WANTS_OFFER: &str = "wants_offer";
 /// The field by which a replica says that it lacks a room because it cannot read it.
 pub(crate) const HAS_LOST: &str = "has_lost";
 /// The field by which a server says that a room which it lacks may have gone with a known loss.
-pub(crate) const MAY_HAVE_LOST: &str = "may_have_lost";
+pub const MAY_HAVE_LOST: &str = "may_have_lost";
 /// The field of a 503 that names an event which a join cites, and the resident lacks.
 pub(crate) const MISSING: &str = "missing";
 /// The field of a refusal that names the events up to which a removed server may still read.

@@ -170,6 +170,12 @@ pub struct AssumeSettings {
     // is none by default, since a room is then as wrong as that server, and has no certificates from
     // there on. Name your own Synapse if you share rooms with it. See journal/across-gaps.md.
     pub from: Vec<ServerName>,
+    /// Whether each room that names no notaries also follows the server of its own highest administrator.
+    // With it, one witness gets into many old rooms, and independent witnesses come to one state. It is off
+    // since such a room is then as wrong as a server that the operator has never seen, and any member can cost
+    // it its certificates through that server. Turn it on to hold rooms that others have made with Synapse.
+    // See journal/following-administrators.md.
+    pub administrators: bool,
     /// For how many seconds no missing ancestor must have come, before a room's first assumption.
     /// A missing key gets three times as long.
     pub patience_s: u64,
@@ -177,7 +183,14 @@ pub struct AssumeSettings {
 
 impl Default for AssumeSettings {
     fn default() -> Self {
-        Self { from: Vec::new(), patience_s: 10 }
+        Self { from: Vec::new(), administrators: false, patience_s: 10 }
+    }
+}
+
+impl AssumeSettings {
+    /// Whether any room may have a source.
+    pub fn follows_anybody(&self) -> bool {
+        self.administrators || !self.from.is_empty()
     }
 }
 

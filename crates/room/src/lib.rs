@@ -24,6 +24,7 @@ pub use entry::{Reach, is_derived};
 pub use error::RoomError;
 pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
+pub use room::assuming::{Filled, Filling};
 pub use room::copying::PackedEvent;
 pub use room::evasion::MAX_EARLIER_LEVELS;
 pub use room::moves;

@@ -13,6 +13,8 @@ use roomstate_matrix::Debt;
 use roomstate_node::join::JoinStatus;
 use roomstate_node::rooms::{Claim, is_stuck};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
+use roomstate_protocol::join::plain::notary_to_advise;
+use roomstate_room::Position;
 use tokio::time::timeout;
 
 use crate::Server;
@@ -113,6 +115,10 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         let sources = room.sources_of(&heads).iter().map(|it| it.server().cloned()).collect();
         heads.truncate(MOST_NAMED);
         let mut missing_keys = key_store.missing(Some(room.room_id()));
+        let (create, settings) = (room.event_at(Position::FIRST)?, &room.context.settings);
+        let advised_notary =
+            notary_to_advise(create.origin(), &settings.federation.notaries, &missing_keys);
+        let advised_notary = advised_notary.filter(|_| !keys.has_notaries()).map(String::from);
         missing_keys.truncate(MOST_NAMED);
         let assumptions = crate::assumed::assumed_subjects(room)?.len();
         let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
@@ -143,7 +149,8 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
             assumptions,
             sources,
             skipped: room.skipped().len(),
-            assume_from: room.context.settings.assume.from.clone(),
+            assume_from: roomstate_matrix::choose_sources(room)?.servers,
+            advised_notary,
             assume_obstacle: room.context.hearings.obstacle(room.room_id()),
             redacted,
             restrictions,

@@ -161,6 +161,17 @@ def following(label, *sources, patience=2):
     return server
 
 
+def following_administrators(server, patience=2):
+    server.flags += ["--set=assume.administrators=true", f"--set=assume.patience_s={patience}"]
+    return server
+
+
+def basis(server, room, event):
+    """`resolved`, `assumed`, or why the server has no state at an event."""
+    reply = server.call(in_room(room, f"state/{escape(event)}?inline=false&assumed=true"))
+    return {"accepted": "resolved"}.get(found := reply.json.get("status", reply.status), found)
+
+
 @set_up()
 def make_gap(home, room, servers, meanwhile=lambda: None):
     """While the servers are down, the room goes on and Synapse purges its history. Returns the first event after the gap."""

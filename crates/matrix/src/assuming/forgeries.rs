@@ -48,15 +48,25 @@ pub(super) async fn forged_among(
     source: RemoteHistory<'_>,
     events: impl IntoIterator<Item = &Pdu>,
 ) -> Result<BTreeSet<EventId>, ClientError> {
-    let name = source.matrix.name();
-    let doubted = events.into_iter().filter(|it| kind_of(it, name).needs_signature());
-    let doubted = Vec::from_iter(doubted.cloned());
-    let has_present = |room: &mut LiveRoom| Ok(room.own_state()?.is_some());
-    if doubted.is_empty() || !source.room.run(Priority::Bulk, has_present).await? {
-        return Ok(BTreeSet::new());
-    }
-    let judge = |event: Pdu| async move {
-        match kind_of(&event, name).belief(signature_of(source, &event).await?) {
+    let (name, settings) = (source.matrix.name(), &source.matrix.rooms.context().settings);
+    let is_named = settings.assume.from.contains(source.holder);
+    let offered = events.into_iter().map(|it| (kind_of(it, name), it));
+    let doubted =
+        offered.filter(|it| it.0.needs_signature() || !is_named && it.0 == Offered::Admission);
+    let mut doubted = Vec::from_iter(doubted.map(|(kind, event)| (kind, event.clone())));
+    let narrow = move |room: &mut LiveRoom| {
+        let Some(own) = room.own_state()? else { return Ok(Vec::new()) };
+        for (kind, event) in &mut doubted {
+            if *kind == Offered::Admission && room.get(own, MEMBER, event.sender()).is_some() {
+                *kind = Offered::MemberAdmission;
+            }
+        }
+        doubted.retain(|it| it.0.needs_signature());
+        Ok(doubted)
+    };
+    let doubted = source.room.run(Priority::Bulk, narrow).await?;
+    let judge = |(kind, event): (Offered, Pdu)| async move {
+        match kind.belief(signature_of(source, &event).await?) {
             Belief::Believed => Ok(None),
             Belief::Forged => Ok(Some(event.id())),
             Belief::Undecided => {

@@ -1,12 +1,14 @@
-//! Following a server of `assume.from` across the gaps in a room's history.
+//! Following a room's *source* across the gaps in its history.
 //!
-//! Only that *source's* forward extremities start anything, and no other server is asked for a state.
+//! Only that server's forward extremities start anything, and no other server is asked for a state.
 //! `docs/operators/assumed.md` has the whole picture.
 
+mod choosing;
 mod crossing;
 mod cuts;
 mod forgeries;
 mod own_events;
+mod returning;
 
 use std::time::Duration;
 
@@ -21,9 +23,12 @@ use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::{Answer, Position};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::choosing::choose_sources;
+use self::choosing::{extremities, first_extremities};
 use self::crossing::cross;
 use self::cuts::Cutter;
 pub use self::own_events::{has_undelivered_setting, stranded_beside};
+pub(super) use self::returning::keep_returning;
 use super::backfill::ancestry;
 use super::gaps::fetch_missing;
 use super::outbox::queue::{senders_behind_gaps, unconfirmed_entries};
@@ -54,9 +59,10 @@ struct Progress {
     waiting: usize,
 }
 
-/// Runs for as long as the room is loaded, if any source is named.
+/// Runs for as long as the room is loaded, if it may have a source.
 pub(super) async fn keep_following(matrix: Matrix, room: RoomHandle) {
-    if matrix.rooms.context().settings.assume.from.is_empty() {
+    let assume = &matrix.rooms.context().settings.assume;
+    if assume.from.is_empty() && (!assume.administrators || room.keys().names_notaries()) {
         return;
     }
     let (mut backoff, mut summary) = (Backoff::new(&TIMERS.matrix.gap_rounds), room.watch());
@@ -106,10 +112,10 @@ async fn sources_to_ask(
     let look = move |room: &mut LiveRoom| {
         let (context, mut sources) = (room.context.clone(), Vec::new());
         let lacks_some = has_parked || room.waiting_len() > 0 || is_stuck(room)?;
-        for name in context.settings.assume.from.iter().filter(|it| **it != context.settings.name) {
-            let has_room = context.settings.is_replica(name) || room.has_heard_of(name);
+        for name in choose_sources(room)?.servers {
+            let has_room = context.settings.is_replica(&name) || room.has_heard_of(&name);
             if lacks_some || has_room && !Claim::of(room, 0)?.caught_up {
-                sources.push(name.clone());
+                sources.push(name);
             }
         }
         let joining = join.filter(|_| room.require_serving().is_err() || lacks_some);
@@ -136,7 +142,8 @@ fn has_parked(matrix: &Matrix, room: &RoomHandle) -> bool {
 
 impl Round<'_> {
     async fn run(self) -> Result<(), ClientError> {
-        let (mut asked_at, (mut tips, mut are_all)) = (now().time, self.extremities().await?);
+        let mut asked_at = now().time;
+        let (mut tips, mut are_all) = first_extremities(self.history, self.users).await?;
         let mut grace = *TIMERS.matrix.gap_rounds.start();
         let began = Instant::now();
         while let Some(settled) = self.pull_towards(tips.clone(), began).await? {
@@ -146,7 +153,8 @@ impl Round<'_> {
             let unconfirmed = self.history.room.run(Priority::Bulk, look).await?;
             // The source has moved on during the wait.
             let earlier = tips;
-            (asked_at, (tips, are_all)) = (now().time, self.extremities().await?);
+            (asked_at, (tips, are_all)) =
+                (now().time, extremities(self.history, self.users).await?);
             if began.elapsed() <= TIMERS.matrix.gap_descent && !self.is_gap_below(&earlier).await? {
                 continue;
             }
@@ -167,18 +175,6 @@ impl Round<'_> {
             }
         }
         Ok(())
-    }
-
-    async fn extremities(&self) -> Result<(Vec<EventId>, bool), ClientError> {
-        let RemoteHistory { matrix, room, holder } = self.history;
-        let is_replica = matrix.rooms.context().settings.is_replica(holder);
-        if is_replica || self.users.is_empty() {
-            let (mut tips, are_all) = matrix.sync.extremities_of(room, holder).await?;
-            let are_all = are_all && tips.len() <= RemoteHistory::MAX_ASKED;
-            tips.truncate(RemoteHistory::MAX_ASKED);
-            return Ok((tips, are_all));
-        }
-        self.history.forward_extremities(self.users).await
     }
 
     /// Fetches the past of `tips` for as long as some of it comes, from the source or anybody else. If

@@ -9,13 +9,13 @@ use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError, now};
 use roomstate_node::join::{Join, SavedJoin};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::join::plain::{HoldUp, Round, Search};
+use roomstate_protocol::join::plain::{HoldUp, Round, Search, notary_to_advise};
 use roomstate_protocol::{Random, Timers};
 use tokio::time::{sleep, timeout};
 
-use crate::Matrix;
 use crate::backfill::{Backfill, mend_state_before, missing_below};
 use crate::remote_state::is_passing;
+use crate::{Matrix, choose_sources};
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// How many missing events and keys the status names.
@@ -51,7 +51,7 @@ impl<'a> Fetch<'a> {
         let assume = &matrix.rooms.context().settings.assume;
         // A source's gap stays open three times as long while keys are missing.
         let crossing = Duration::from_secs(assume.patience_s).saturating_mul(3);
-        let crossing = (!assume.from.is_empty()).then_some(crossing);
+        let crossing = assume.follows_anybody().then_some(crossing);
         let search = Search::new(Vec::new(), crossing, now().time, TIMERS);
         let mut fetch = Self { matrix, join, saved, room, search, states_read: HashSet::new() };
         let founder = ServerName::from(room.create().origin());
@@ -173,14 +173,13 @@ impl<'a> Fetch<'a> {
         round: &Round,
     ) -> Result<(), JobError> {
         let context = self.matrix.rooms.context();
-        let list = |room: &mut LiveRoom| Ok(room.missing(MOST_NAMED));
-        let mut missing = self.room.run_admitted(Priority::Live, list).await?;
+        let list = |room: &mut LiveRoom| Ok((room.missing(MOST_NAMED), choose_sources(room)?));
+        let (mut missing, sources) = self.room.run_admitted(Priority::Live, list).await?;
         missing.sort_unstable();
         let mut missing_keys = context.keys.missing(Some(self.room.room_id()));
-        let founder = Some(self.room.create().origin()).filter(|name| {
-            !context.settings.federation.notaries.iter().any(|it| it == name)
-                && !missing_keys.iter().any(|it| it.0 == *name)
-        });
+        let founder = self.room.create().origin();
+        let founder =
+            notary_to_advise(founder, &context.settings.federation.notaries, &missing_keys);
         let outage = outage.map(|it| it.to_string());
         let hold_up = HoldUp {
             contact: &self.saved.status.sender,
@@ -193,6 +192,7 @@ impl<'a> Fetch<'a> {
             missing_keys: &missing_keys,
             founder,
             has_source: !context.settings.assume.from.is_empty(),
+            leader: sources.leader.as_deref(),
         };
         let advice = round.has_asked_all.then(|| hold_up.to_string());
         missing_keys.truncate(MOST_NAMED);

@@ -45,6 +45,11 @@ pub struct WantedKey {
 }
 
 impl RoomKeys {
+    /// Whether the room's create event names notaries, be they believed here or not.
+    pub fn names_notaries(&self) -> bool {
+        self.shared.as_ref().is_some_and(|shared| shared.names_notaries)
+    }
+
     /// How the room's keys stand.
     pub fn status(&self) -> KeyStatus {
         let wanted =
@@ -54,11 +59,10 @@ impl RoomKeys {
                 key_id: key.key_id,
                 built_on_by: deliverer,
             });
-        let names_notaries = self.shared.as_ref().is_some_and(|shared| shared.names_notaries);
         KeyStatus {
             notaries: self.notary_names(),
             can_split: !self.has_notaries(),
-            notaries_ignored: names_notaries && !self.has_notaries(),
+            notaries_ignored: self.names_notaries() && !self.has_notaries(),
             no_notary_in_reach: self.has_no_notary_in_reach(),
             wanted: wanted.collect(),
             contradicted: self.contradicted(),

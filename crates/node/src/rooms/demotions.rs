@@ -3,6 +3,7 @@
 //!
 //! One counts only while its signer has the power for it in the present state. No other member can forge that.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
@@ -24,6 +25,8 @@ struct Judge {
     create: Indexed,
     /// The other servers that have a user who could sign a demotion.
     servers: BTreeSet<ServerName>,
+    /// All such users, ours too, the highest first.
+    ranked: Vec<String>,
     /// Whether one of those users could remove a moderator that is not ours.
     has_removable_moderator: bool,
     /// The waiting events that have been read, with the signer of each demotion.
@@ -71,6 +74,22 @@ pub(crate) fn demoting_servers(room: &mut LiveRoom) -> Result<BTreeSet<ServerNam
     with_judge(room, |judge, _| Ok(judge.servers.clone()))
 }
 
+/// The servers of all joined users who could, each once and the highest first. Among equals the room's founder
+/// goes first, and then the lowest user ID.
+pub fn administrators(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
+    let mut servers = Vec::new();
+    for user in with_judge(room, |judge, _| Ok(judge.ranked.clone()))? {
+        let server = ServerName::from(server_of(&user).unwrap_or_default());
+        if !servers.contains(&server)
+            && room.present().is_joined(&user)?
+            && is_in_room(room, &server)?
+        {
+            servers.push(server);
+        }
+    }
+    Ok(servers)
+}
+
 /// Whether there could be one that later events do not cite, as they cite all power levels.
 pub(super) fn may_be_uncited(room: &mut LiveRoom) -> Result<bool, JobError> {
     with_judge(room, |judge, _| Ok(judge.has_removable_moderator))
@@ -114,6 +133,7 @@ impl Judge {
             levels: event.as_ref().map(Indexed::from),
             create: Indexed::from(&create),
             servers: BTreeSet::new(),
+            ranked: Vec::new(),
             has_removable_moderator: false,
             read: HashMap::new(),
         };
@@ -121,7 +141,13 @@ impl Judge {
         let listed = listed.filter(|it| it.starts_with('{')).flat_map(json::members);
         let users = listed.map(|it| String::from(it.0)).chain(creators(&create));
         let (levels, name) = (judge.levels(), &room.context.settings.name);
-        let users = Vec::from_iter(users.filter(|it| server_of(it) != Some(name)));
+        let mut users = Vec::from_iter(users);
+        let mut ranked = Vec::from_iter(users.iter().filter(|it| levels.lets_demote(it)).cloned());
+        ranked.sort_by_cached_key(|it| {
+            let level = (!levels.outranks_levels(it)).then(|| Reverse(levels.level_of(it)));
+            (level, it != create.sender(), it.clone())
+        });
+        users.retain(|it| server_of(it) != Some(name));
         let demoting = Vec::from_iter(users.iter().filter(|it| levels.lets_demote(it)));
         let highest =
             demoting.iter().max_by_key(|it| (levels.outranks_levels(it), levels.level_of(it)));
@@ -130,6 +156,7 @@ impl Judge {
         };
         judge.has_removable_moderator = users.iter().any(is_removable);
         judge.servers = demoting.iter().filter_map(|it| Some(server_of(it)?.into())).collect();
+        judge.ranked = ranked;
         Ok(judge)
     }
 

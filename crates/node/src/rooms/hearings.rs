@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::hearing::{Facts, Hearing, Reply};
+use roomstate_protocol::sources::Sources;
 use roomstate_protocol::{Time, Timers};
 
 /// What all rooms know of their other servers, since the start.
@@ -22,7 +23,9 @@ struct Entry {
     /// Whether the chosen servers that speak only Matrix have had their time to answer since the start.
     has_asked_followers: bool,
     leads: BTreeMap<ServerName, Lead>,
-    /// Why the state of a server in `assume.from` is not taken, and when that was last found.
+    /// Whom the room followed across gaps at the last look.
+    sources: Sources,
+    /// Why the state of a source is not taken, and when that was last found.
     obstacle: Option<(String, Time)>,
 }
 
@@ -63,7 +66,17 @@ impl Hearings {
         rooms.get(room_id).iter().flat_map(|it| it.hearing.refusing().cloned()).collect()
     }
 
-    /// Why the state of a server in `assume.from` cannot be checked, and what the operator can do.
+    /// Whom a room follows across gaps.
+    pub(crate) fn sources(&self, room_id: &RoomId) -> Sources {
+        self.0.lock().get(room_id).map(|it| it.sources.clone()).unwrap_or_default()
+    }
+
+    /// Records those.
+    pub fn note_sources(&self, room_id: &RoomId, sources: Sources) {
+        self.entry(room_id, |it| it.sources = sources);
+    }
+
+    /// Why the state of a source cannot be checked, and what the operator can do.
     pub fn obstacle(&self, room_id: &RoomId) -> Option<String> {
         Some(self.0.lock().get(room_id)?.obstacle.as_ref()?.0.clone())
     }

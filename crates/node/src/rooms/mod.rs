@@ -61,7 +61,7 @@ pub use self::context::Context;
 pub(crate) use self::context::ParkedEvents;
 pub use self::current_state::{keep_checking_restrictions, merge_beside};
 pub(crate) use self::demotions::demoting_servers;
-pub use self::demotions::demotions_among;
+pub use self::demotions::{administrators, demotions_among};
 pub use self::freshness::Observation;
 pub(crate) use self::freshness::{BEHIND_WINDOW, freshness_of, observe};
 use self::handle::{OpenRooms, Urgency};
@@ -89,6 +89,7 @@ pub use self::outdated::{
 };
 pub(crate) use self::outdated::{last_own_join, restore_lead};
 pub(crate) use self::own_events::{excuse_own_events, was_stored_here};
+pub use self::own_place::has_present;
 pub(crate) use self::own_place::{
     has_had_user, has_lost_its_place, is_kept_by_resolution, is_out, other_servers_but,
 };

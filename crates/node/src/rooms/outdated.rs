@@ -70,6 +70,8 @@ pub enum Sign {
 enum Doubt {
     RemovalWaits,
     ChosenIsAhead,
+    /// The administrator's server that we follow has just built on a gap.
+    CrossingIsDue,
     /// A server is ahead, and a demotion waits that its signer has the power for.
     DemotionWaits,
     /// All our users are refused by a server that is chosen, or that could have shut us out.
@@ -80,15 +82,24 @@ enum Doubt {
     UserMayBeOut,
 }
 
-impl Act<'_> {
+impl<'a> Act<'a> {
+    fn draft(self) -> Option<&'a Draft> {
+        match self {
+            Self::Send(it) | Self::SaveOwn(it) | Self::TakeFromMember(it) => Some(it),
+            Self::OfferParents | Self::VouchFor(_) => None,
+        }
+    }
+
     /// A server that nobody chose must be unable to silence us, so its word stops no send. Only a power does that
     /// the present state gives.
     fn stopped_by(self) -> &'static [Doubt] {
         use Doubt::*;
         match self {
             Self::OfferParents => &[DemotionWaits],
-            Self::SaveOwn(_) | Self::TakeFromMember(_) => &[ChosenIsAhead, DemotionWaits],
-            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, Refused],
+            Self::SaveOwn(_) | Self::TakeFromMember(_) => {
+                &[ChosenIsAhead, DemotionWaits, CrossingIsDue]
+            }
+            Self::Send(_) => &[RemovalWaits, ChosenIsAhead, DemotionWaits, Refused, CrossingIsDue],
             Self::VouchFor(_) => &[
                 RemovalWaits,
                 ChosenIsAhead,
@@ -127,7 +138,9 @@ pub fn servers_that_removed_us(room: &mut LiveRoom) -> Result<Vec<ServerName>, J
 
 /// Whether what a server has shown, or is about to, may yet resolve or stop a send.
 pub(super) fn may_change(room: &mut LiveRoom) -> Result<bool, JobError> {
-    let new = server_with(room, |room, it, lead| Ok(is_new(lead) && is_waited_for(room, it)))?;
+    let new = server_with(room, |room, it, lead| {
+        Ok(is_new(lead) && (is_waited_for(room, it) || is_crossing_due(room, it, lead)))
+    })?;
     Ok(is_asking(room) || new.is_some() || may_show_demotion(room)?)
 }
 
@@ -249,7 +262,7 @@ pub(crate) fn last_own_join(room: &mut LiveRoom) -> Result<Option<EventId>, JobE
 fn cure_for_gap(room: &LiveRoom, server: &ServerName) -> String {
     match room.context.hearings.obstacle(room.room_id()) {
         Some(obstacle) => format!("The gap is not crossed, since {obstacle}"),
-        None if room.context.settings.assume.from.contains(server) => {
+        None if room.follows(server) => {
             "It is followed across gaps, and the log says why if that fails".into()
         }
         None => "If that lasts, name a server to follow in `assume.from`".into(),
@@ -275,6 +288,12 @@ fn reason_for(room: &mut LiveRoom, doubt: Doubt, act: Act) -> Result<Option<Stri
                      A leave can go `via` it"
                 )
             })
+        }
+        // No administrator can keep its own removal from being sent.
+        Doubt::CrossingIsDue if act.draft().is_none_or(Draft::restricts) => None,
+        Doubt::CrossingIsDue => {
+            server_with(room, |room, it, lead| Ok(is_crossing_due(room, it, lead)))?
+                .map(|server| format!("this server is about to follow {server} across a gap in that room"))
         }
         Doubt::DemotionWaits => waiting_demotion(room, act)?.map(|(server, signer)| {
             let cure = cure_for_gap(room, &server);
@@ -311,7 +330,7 @@ fn waiting_demotion(
         return Ok(None);
     };
     let mut signers = demotions::signers(room)?;
-    if let Act::Send(draft) | Act::SaveOwn(draft) | Act::TakeFromMember(draft) = act {
+    if let Some(draft) = act.draft() {
         for signer in &signers {
             if demotions::is_aimed_at(room, draft, signer)? {
                 return Ok(None);
@@ -419,6 +438,16 @@ fn is_chosen(room: &mut LiveRoom, server: &ServerName) -> bool {
 
 fn is_waited_for(room: &mut LiveRoom, server: &ServerName) -> bool {
     is_chosen(room, server) && !has_just_followed(room, server)
+}
+
+/// The operator has not named that server, so it holds sends up only briefly, and not at all once dismissed.
+fn is_crossing_due(room: &LiveRoom, server: &ServerName, lead: &Lead) -> bool {
+    !lead.ids.is_empty()
+        && now().since(lead.since) < TIMERS.matrix.crossing_wait
+        && room.context.hearings.sources(room.room_id()).leader.as_ref() == Some(server)
+        && !has_just_followed(room, server)
+        && !lead.is_dismissed
+        && !room.untaken.dismissed_senders.iter().any(|it| server_of(it) == Some(server))
 }
 
 /// A crossing from before this server's start does not count, since it has missed some of what came then.

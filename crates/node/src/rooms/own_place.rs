@@ -21,6 +21,12 @@ pub(crate) fn has_had_user(room: &mut LiveRoom) -> bool {
     names.any(|name| room.present().has_had_user(name))
 }
 
+/// Whether the state here has been the room's present. It has not while the history is coming, or while our first
+/// join waits behind a gap.
+pub fn has_present(room: &mut LiveRoom) -> Result<bool, JobError> {
+    Ok(room.is_whole() && (has_had_user(room) || room.users_with_waiting_join()?.is_empty()))
+}
+
 /// Whether this server hears nothing more of the room, because it has left or been removed.
 pub(crate) fn is_out(room: &mut LiveRoom) -> Result<bool, JobError> {
     Ok(has_lost_its_place(room)? || is_removed_behind_gap(room)?)

@@ -1,4 +1,4 @@
-//! How often a follower is asked about the events that it was sent.
+//! How often a step may be taken, such as asking a follower about the events that it was sent.
 
 use std::time::Duration;
 
@@ -24,6 +24,11 @@ impl Pace {
     /// For questions about single events that we only relay. Any member can make such events.
     pub fn of_relayed_questions() -> Self {
         Self::new(Timers::DEFAULT.matrix.outbox_relayed_questions, 64)
+    }
+
+    /// For a room's withdrawals of assumptions whose gaps have been filled.
+    pub fn of_withdrawals() -> Self {
+        Self::new(Timers::DEFAULT.matrix.own_withdrawals, 3)
     }
 
     fn new(interval: Duration, burst: u32) -> Self {

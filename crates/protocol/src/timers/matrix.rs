@@ -46,6 +46,14 @@ timers! {
     /// A room looks for a gap to cross after these pauses. The first is also how long it waits for a
     /// missing ancestor, once it has an assumption.
     gap_rounds: RangeInclusive<Duration> = secs(2)..=secs(30),
+    /// What a crossed gap lacks is asked for after these pauses, which grow gently.
+    gap_refills: RangeInclusive<Duration> = secs(2)..=secs(3600),
+    /// After a first few, a room withdraws its own assumptions this often at most.
+    own_withdrawals: Duration = secs(600),
+    /// The next administrator is followed once a higher one's server has been unreachable for this long.
+    source_absence: Duration = secs(3600),
+    /// Sends wait this long at most for the crossing of a gap on which an administrator's server has built.
+    crossing_wait: Duration = secs(20),
     /// The states at all ends of a gap are fetched for this long at most: briefly for a join, and longer in a room
     /// whose users would miss the events that are skipped otherwise.
     full_cut: RangeInclusive<Duration> = secs(10)..=secs(60),

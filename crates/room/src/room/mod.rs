@@ -2,7 +2,7 @@
 
 mod after_redaction;
 mod ancient;
-mod assuming;
+pub(crate) mod assuming;
 mod checkpoints;
 pub(crate) mod copying;
 pub(crate) mod evasion;

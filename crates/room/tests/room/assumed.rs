@@ -13,7 +13,7 @@ use roomstate_resolve::{state_hash, state_path};
 use roomstate_room::assumed::{
     Assumed, Assumption, Flaw, Origin, Place, Source, Standing, Subject, Unchecked,
 };
-use roomstate_room::{Algorithm, Answer, Reach, Room, RoomError};
+use roomstate_room::{Algorithm, Answer, Filled, Filling, Reach, Room, RoomError};
 use roomstate_testkit::compare::{TestRoom, resolved, room_of};
 use roomstate_testkit::reference::{Reference, Variant};
 use roomstate_testkit::{hostile, partition, seeds};
@@ -271,6 +271,32 @@ fn an_ascent_gives_a_state_to_all_that_leads_to_the_tips() {
             assert!(!room.heads().contains(&id) || id == tips[0].id(), "seed {seed}: left over");
         }
     }
+}
+
+#[test]
+fn a_gap_is_filled_once_a_withdrawal_would_leave_nothing_waiting() {
+    let events = hostile::room_of(1).pdus;
+    let (mut room, mut line) = (room_of(&events[..2]), vec![events[1].clone()]);
+    for number in 1..=5 {
+        let content = format!(r#"{{"body":"{number}"}}"#);
+        line.push(on_top(&room, &events, line[number - 1].id(), "m.room.message", &content));
+    }
+    let (unchecked, state) = (&line[4], vec![events[0].id(), events[1].id()]);
+    let copies = Unchecked::from([(unchecked.id(), unchecked.clone())]);
+    room.assume_state(&by_source(unchecked.id(), state, Vec::new()), &copies).unwrap();
+    room.insert(&line[5]).unwrap();
+
+    let mut filling = Filling::default();
+    for event in line[1..=4].iter().rev() {
+        for _ in 0..2 {
+            assert_eq!(filling.step(&mut room).unwrap(), Filled::Lacks(vec![event.id()]));
+        }
+        room.insert(event).unwrap();
+    }
+    assert_eq!(filling.step(&mut room).unwrap(), Filled::Wholly);
+    let mut room = room.without_assumptions().unwrap();
+    room.resume(&unchecked.id()).unwrap();
+    assert_eq!((room.waiting_len(), room.heads()), (0, vec![line[5].id()]));
 }
 
 /// An event of the room's creator.

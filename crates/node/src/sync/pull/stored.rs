@@ -50,8 +50,10 @@ impl Driver<'_> {
     pub(super) async fn may_stay_behind_gap(&self) -> Result<bool, StepError> {
         let context = self.leader.syncing.context();
         let sources = &context.settings.assume.from;
+        let follows_administrators =
+            context.settings.assume.administrators && !self.sync.room.keys().names_notaries();
         let would_follow = sources.contains(&self.request.name)
-            || self.theirs.follows_source && !sources.is_empty();
+            || self.theirs.follows_source && (follows_administrators || !sources.is_empty());
         let has_lost = !context.losses.outstanding_in(self.sync.room.room_id()).is_empty();
         if !self.request.is_after_loss || would_follow && (has_lost || !self.sync.room.is_whole()) {
             return Ok(false);

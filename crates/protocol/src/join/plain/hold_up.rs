@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 
 /// What is known once every server has been asked in vain. It is displayed as the cause and the cure.
 pub struct HoldUp<'a> {
@@ -20,14 +20,33 @@ pub struct HoldUp<'a> {
     pub founder: Option<&'a str>,
     /// Whether `assume.from` names anybody.
     pub has_source: bool,
+    /// The server that is followed by `assume.administrators`.
+    pub leader: Option<&'a str>,
+}
+
+/// The server to advise as a notary for a room's `missing` keys. The `founder` has seen all that have ever been in
+/// the room, and an old Synapse still serves their keys.
+pub fn notary_to_advise<'a>(
+    founder: &'a str,
+    notaries: &[ServerName],
+    missing: &[(String, String)],
+) -> Option<&'a str> {
+    let is_of_no_use =
+        notaries.iter().any(|it| it == founder) || missing.iter().any(|it| it.0 == founder);
+    (!missing.is_empty() && !is_of_no_use).then_some(founder)
 }
 
 impl fmt::Display for HoldUp<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { contact, others, .. } = *self;
-        let follow = match self.has_source {
-            false => "name a server in `assume.from`, whose word on the state is then taken",
-            true => "check that a server of `assume.from` is in the room and answers",
+        let follow = match (self.has_source, self.leader) {
+            (true, _) => "check that a server of `assume.from` is in the room and answers".into(),
+            (false, Some(leader)) => {
+                format!("name a server in `assume.from`, since {leader} has given no state")
+            }
+            (false, None) => {
+                "name a server in `assume.from`, whose word on the state is then taken".into()
+            }
         };
         write!(f, "the room's history cannot be checked, because ")?;
         match (self.missing_keys, self.outage, self.missing) {
@@ -77,6 +96,7 @@ mod tests {
             missing_keys: &[],
             founder: Some("founder.example"),
             has_source: false,
+            leader: None,
         };
         let missing_keys = &[("gone.example".into(), "ed25519:a".into())];
         let cases = [
@@ -85,6 +105,7 @@ mod tests {
                 "gone.example federation.notaries founder.example assume.from",
             ),
             (HoldUp { outage: Some("timed out"), ..purged }, "late.example timed"),
+            (HoldUp { leader: Some("founder.example"), ..purged }, "assume.from founder.example"),
             (purged, "late.example purged assume.from"),
         ];
         for (hold_up, words) in cases {

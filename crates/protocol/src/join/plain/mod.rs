@@ -6,7 +6,7 @@ mod holders;
 mod page_sizes;
 mod search;
 
-pub use self::hold_up::HoldUp;
+pub use self::hold_up::{HoldUp, notary_to_advise};
 pub use self::holders::{Clues, MAX_HOLDERS};
 pub use self::page_sizes::PageSizes;
 pub use self::search::{Round, Search};

@@ -4,9 +4,11 @@
 //! that such a state needs, or if it cites an assumed event. It has a position like any other. The
 //! room works out a seal for it, since its tries need one, but never gives that out.
 //!
-//! An assumption stays when the missing ancestors come. Only [`Room::without_assumptions`] ends it.
+//! An assumption stays when the missing ancestors come. A [`Filling`] tells when they have, and
+//! [`Room::without_assumptions`] ends it.
 
 mod attesting;
+mod filling;
 mod gaps;
 mod making;
 mod unchecked;
@@ -18,6 +20,7 @@ use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Event, Label, Trust, Trusted, World};
 
+pub use self::filling::{Filled, Filling};
 use super::Dag;
 use crate::assumed::on_trust::OnTrust;
 use crate::assumed::{Assumed, Origin, Place, Source, Subject};

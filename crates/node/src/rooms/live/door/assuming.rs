@@ -20,7 +20,7 @@ impl LiveRoom {
     /// Like [`Room::assume_state`]. The events that wake are treated as any others that do.
     ///
     /// A stand-in with a restriction that the state's source has missed stays, to be merged. The word of a
-    /// server in `assume.from` is also held against the room's [own state](Self::own_state).
+    /// source that it follows by itself is also held against the room's [own state](Self::own_state).
     pub fn assume_state(
         &mut self,
         assumption: &Assumption,
@@ -42,6 +42,12 @@ impl LiveRoom {
         let name = self.context.settings.name.clone();
         let has_joined = self.is_whole() && self.present().is_in_room(&name)?;
         has_joined.then(|| self.present().state()).transpose()
+    }
+
+    /// Whether the room follows this server across gaps.
+    pub(crate) fn follows(&self, server: &ServerName) -> bool {
+        self.context.settings.assume.from.contains(server)
+            || self.context.hearings.sources(self.room_id()).servers.contains(server)
     }
 
     /// The same for [`Room::assume_copy`].

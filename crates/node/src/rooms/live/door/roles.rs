@@ -92,7 +92,7 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
     let has_lost = !context.losses.outstanding_in(room.room_id()).is_empty();
     Ok(match room.standing() {
         Standing::Consulting | Standing::Current => false,
-        _ if !room.is_whole() && context.settings.assume.from.contains(server) => true,
+        _ if !room.is_whole() && room.follows(server) => true,
         // The server's join may be among what was lost.
         _ if has_lost && !room.is_whole() => true,
         // In a closed room it has to offer that join, or a banned one could bring a backdated join.

@@ -1,4 +1,4 @@
-//! Which events a *source* is believed about. That is a server whose state the operator takes after a gap.
+//! Which events a source is believed about.
 //!
 //! A source is named because history cannot be checked, and lost keys are one cause of that. So an event
 //! that it offers needs a good signature only if its server is known to have kept its keys.
@@ -11,6 +11,9 @@ pub enum Offered {
     /// Another server's user has set its own membership, or has invited somebody. Small servers often lose
     /// their keys, a state can have a great many such entries, and other users' events rest on them.
     Admission,
+    /// The same by a user who is in the room, from a source that the operator has not named. An administrator could
+    /// otherwise forge the leave of a user whom it may not kick.
+    MemberAdmission,
     /// A state event in the name of one of our users.
     OurEntry,
     /// A ban, a kick, an unban, an ACL, a join rule or power levels. It takes power to send one.
@@ -59,7 +62,7 @@ impl Offered {
             (_, Signature::Untraceable) => Belief::Believed,
             (Self::Restriction, Signature::Unanswered) => Belief::Undecided,
             // Where anybody may set state, a plain member could otherwise keep the gap from being crossed.
-            (Self::Entry, Signature::Unanswered) => Belief::Forged,
+            (Self::Entry | Self::MemberAdmission, Signature::Unanswered) => Belief::Forged,
         }
     }
 }
@@ -75,6 +78,7 @@ mod tests {
         for (offered, expected) in [
             (Offered::Message, [Believed; 5]),
             (Offered::Admission, [Believed; 5]),
+            (Offered::MemberAdmission, [Believed, Forged, Believed, Forged, Forged]),
             (Offered::OurEntry, [Believed, Forged, Forged, Forged, Forged]),
             (Offered::Restriction, [Believed, Forged, Believed, Forged, Undecided]),
             (Offered::Entry, [Believed, Forged, Believed, Forged, Forged]),
