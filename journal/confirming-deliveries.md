@@ -42,9 +42,43 @@ One answer of `timestamp_to_event` also covers a whole hole, since the follower 
 
 ## Towards Synapse's number of requests
 
-Synapse sends one transaction for each message of a slow conversation, and confirms nothing. After a burst of eight, our inquiries are two seconds apart, unless 25 events await one or
-a request waits for the queue. By calculation that adds a tenth at ten messages a second, and doubles the requests at one message in two seconds. A longer `outbox_inquiries` lowers that,
-and finds a dropped event later. It has not been tuned.
+Synapse sends one transaction for each message, and confirms nothing. Our inquiries were two seconds apart after a burst of eight, which doubled the requests at one message in two seconds.
+
+| Option | Why not |
+|---|---|
+| A longer fixed interval | A single dropped message is found that much later, also in a quiet room |
+| Ask only when 25 events wait | The last ones would never be asked about |
+| Ask after a fixed pause in the talk | Talk with slightly longer gaps is asked about after every message |
+| Ask about a sample | A pruned inbox drops any event, and says nothing |
+| **Ask after a pause that grows while the questions exceed their share** | |
+
+That rule is `protocol::delivery::Patience`. Twelve events earn one question, and each question beyond two doubles the pause, from 250 ms. So the pause settles just above the talk's usual gap, and the end of quick talk is
+confirmed quickly. No event waits for more than a minute. Nothing waits once an event was lacking or an answer left one out, after the follower's `get_missing_events`, during a deletion, or while the room has waiting events,
+since a crossing goes by what is confirmed. Only messages and joins wait at all.
+
+**Cost.** An event that is dropped without any sign is sent again up to a minute later, where it was two seconds. Talk that is slower than a message in three seconds takes one inquiry a minute, which is more than a tenth,
+and a message that stands alone still takes one question. A follower that refuses `timestamp_to_event` and `backfill` is still asked about each event.
+
+### One connection for each follower
+
+The pool kept connections to 128 servers, the dead ones included. With more followers each was evicted before its next use, so nearly every request paid for a TLS handshake. Deliveries now have a lane of their own, with 4,096 places.
+
+300 stand-ins that answer as Synapse does joined one after the other. A third then died, half of those silently, and the server's user sent ten messages three seconds apart.
+Each column is one run of the development build on a machine that was heavily loaded, so only the counts are exact.
+
+| | Before | After |
+|---|---|---|
+| The joins: transactions | 45,150 | 45,150 |
+| questions | 18,363 (41 %) | 5,239 (11.6 %) |
+| connections | 34,333 | 1,353 |
+| processor time | 92 s | 53 s |
+| The ten messages: transactions | 2,000 | 2,000 |
+| questions, while the pause was still growing | 2,000 | 1,135 |
+| connections | 3,142 | 619 |
+| until 99 % of the living had one, the median and the worst | 0.8 and 1.4 s | 0.3 and 0.8 s |
+
+Beside these, the room asked some follower four or five times a second for its forward extremities or for roomstate's endpoints, before and after. That was not looked into.
+The tests are the model in `patience.rs`, `steady-talk-is-confirmed-with-few-questions`, and `deliveries_keep_one_connection_for_each_living_server_among_dead_ones`.
 
 ## A fresh witness sent Synapse its own history
 

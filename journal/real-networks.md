@@ -25,6 +25,7 @@ If UDP gets through only towards the server, or has stopped since the last conne
 | On loopback, on a busy machine | Before | After |
 |---|---|---|
 | A verified join whose contact and witness have no QUIC, the median of five | 290 ms | 66 ms |
+| Becoming a resident of a Synapse's room with 200 stand-ins, three runs side by side | 4.2, 4.7 and 4.4 s | 1.7, 1.4 and 1.5 s |
 | Finding that a server refuses connections | 250 ms | no wait |
 
 ## Long certificate chains

@@ -1,15 +1,17 @@
-//! Connecting where UDP is closed, filtered or slow, and with the long certificate chains of public authorities.
+//! Connecting where UDP is closed, filtered or slow, with the long certificate chains of public authorities, and to many servers.
 //!
 //! The clock stands still in these tests, so whatever ends has waited for no timer.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::Request;
+use axum::extract::{ConnectInfo, Request};
 use axum::routing::get;
+use futures::FutureExt;
 use futures::future::pending;
 use roomstate_event::{SigningKey, base64};
 use roomstate_federation::{Client, ClientError, ClientSettings, Identity, Lane, Limits, Listener};
@@ -190,4 +192,33 @@ async fn an_answer_over_quic_takes_two_round_trips_also_with_a_long_chain() {
         assert_eq!(without_waiting(ask(&client(), address)).await.unwrap(), OVER_QUIC);
         assert_eq!(flights.load(SeqCst), 2, "{chain_bytes}");
     }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn deliveries_keep_one_connection_for_each_living_server_among_dead_ones() {
+    const LIVING: usize = 200;
+    rlimit::increase_nofile_limit(1 << 16).unwrap();
+    let limits =
+        Limits { connections_per_address: 0, cpu_percent_per_address: 0, ..Limits::default() };
+    let listener = Listener::bind(([0, 0, 0, 0], 0).into(), Some(self_signed()), limits).unwrap();
+    let silent = TcpListener::bind("0.0.0.0:0").await.unwrap();
+    let ports = [listener.local_addr(), silent.local_addr()].map(|it| it.unwrap().port());
+    let caller = async |ConnectInfo(it): ConnectInfo<SocketAddr>| it.to_string();
+    tokio::spawn(listener.serve(Router::new().route("/", get(caller)), pending()));
+    let (client, mut connections) = (client(), HashSet::new());
+    without_waiting(async {
+        for number in (0..LIVING).cycle().take(3 * LIVING) {
+            let [living, dead] = ports.map(|port| {
+                client
+                    .get(&format!("127.1.0.{}:{port}", number + 1), "/")
+                    .lane(Lane::Delivery)
+                    .send()
+            });
+            assert!(dead.now_or_never().is_none());
+            connections.insert((number, living.await.unwrap().bytes().await.unwrap()));
+        }
+    })
+    .await;
+    assert_eq!(connections.len(), LIVING);
 }

@@ -68,6 +68,9 @@ pub enum Lane {
     Interactive,
     /// Large transfers.
     Bulk,
+    /// Events for the servers that speak only Matrix. Each event goes to all of a room's, so thousands of these
+    /// connections are kept, apart from the others.
+    Delivery,
 }
 
 /// Why a request has no usable response.

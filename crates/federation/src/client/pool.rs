@@ -17,6 +17,8 @@ use super::discovery::Route;
 use super::{ClientError, Lane};
 
 const MAX_SLOTS: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+/// In [`Lane::Delivery`]. A slot has several connections, so a low limit on open files allows fewer.
+const MAX_DELIVERY_SLOTS: usize = 4096;
 const MAX_ROUTES: NonZeroUsize = NonZeroUsize::new(8192).unwrap();
 const MAX_MET: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 /// HTTP/1.1 carries one request at a time, so such a remote server gets several connections.
@@ -30,7 +32,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) struct Pool {
     connector: Connector,
-    slots: Mutex<LruCache<(String, Lane), SharedSlot>>,
+    /// Those of all other lanes, and those of [`Lane::Delivery`].
+    slots: [Mutex<Slots>; 2],
     routes: Mutex<LruCache<String, Route>>,
     pub met: Mutex<LruCache<String, Met>>,
 }
@@ -44,6 +47,7 @@ pub(super) enum Met {
     Called(IpAddr),
 }
 
+type Slots = LruCache<(String, Lane), SharedSlot>;
 type SharedSlot = Arc<Mutex<Slot>>;
 
 /// The connections to one server in one lane.
@@ -56,9 +60,13 @@ struct Slot {
 
 impl Pool {
     pub fn start(connector: Connector) -> Arc<Self> {
+        let for_delivery =
+            MAX_DELIVERY_SLOTS.min(crate::descriptors::limit() / (4 * MAX_KEPT_PER_SLOT));
+        let for_delivery =
+            NonZeroUsize::new(for_delivery).map_or(MAX_SLOTS, |it| it.max(MAX_SLOTS));
         let pool = Arc::new(Self {
             connector,
-            slots: Mutex::new(LruCache::new(MAX_SLOTS)),
+            slots: [MAX_SLOTS, for_delivery].map(|it| Mutex::new(LruCache::new(it))),
             routes: Mutex::new(LruCache::new(MAX_ROUTES)),
             met: Mutex::new(LruCache::new(MAX_MET)),
         });
@@ -135,12 +143,13 @@ impl Pool {
 
     pub fn connections(&self) -> usize {
         let open = |slot: &Slot| slot.kept.iter().filter(|kept| !kept.is_closed()).count();
-        self.slots.lock().iter().map(|(_, slot)| open(&slot.lock())).sum()
+        let all = |slots: &Slots| slots.iter().map(|(_, slot)| open(&slot.lock())).sum::<usize>();
+        self.slots.iter().map(|it| all(&it.lock())).sum()
     }
 
     fn slot(&self, server: &str, lane: Lane) -> SharedSlot {
         let empty = || Slot { kept: Vec::new(), connecting: None, used_at: Instant::now() };
-        let mut slots = self.slots.lock();
+        let mut slots = self.slots[usize::from(lane == Lane::Delivery)].lock();
         slots.get_or_insert((server.to_owned(), lane), || Arc::new(Mutex::new(empty()))).clone()
     }
 
@@ -179,14 +188,15 @@ async fn close_idle(pool: Weak<Pool>) {
     loop {
         sleep_until(idle_at).await;
         let Some(pool) = pool.upgrade() else { return };
-        let mut slots = pool.slots.lock();
-        while slots
-            .peek_lru()
-            .is_some_and(|(_, slot)| slot.lock().used_at.elapsed() >= IDLE_TIMEOUT)
-        {
-            slots.pop_lru();
+        idle_at = Instant::now() + IDLE_TIMEOUT;
+        for mut slots in pool.slots.iter().map(Mutex::lock) {
+            while let Some(used_at) = slots.peek_lru().map(|(_, slot)| slot.lock().used_at) {
+                if used_at.elapsed() < IDLE_TIMEOUT {
+                    idle_at = idle_at.min(used_at + IDLE_TIMEOUT);
+                    break;
+                }
+                slots.pop_lru();
+            }
         }
-        let oldest = slots.peek_lru().map_or_else(Instant::now, |(_, slot)| slot.lock().used_at);
-        idle_at = oldest + IDLE_TIMEOUT;
     }
 }

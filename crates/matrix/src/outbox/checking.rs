@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, ServerName};
-use roomstate_federation::{ClientError, escape, now, sleep_until};
+use roomstate_federation::{ClientError, Lane, escape, now, sleep_until};
 use roomstate_node::RoomHandle;
 use roomstate_protocol::delivery::{Answer, Finding, Inquiry, Pace, Question, Sent};
 use roomstate_protocol::{Backoff, Time, Timers};
@@ -113,13 +113,13 @@ async fn page(
 ) -> Result<Vec<Pdu>, ClientError> {
     let (room_id, from) = (escape(follower.room.room_id()), from.to_string());
     let path = format!("{V1}/backfill/{room_id}?v={}&limit={limit}", escape(&from));
-    follower.page(follower.matrix.client.get(follower.holder, path)).await
+    follower.page(follower.matrix.client.get(follower.holder, path).lane(Lane::Delivery)).await
 }
 
 async fn nearest(follower: RemoteHistory<'_>, ts: i64, dir: &str) -> Result<Answer, ClientError> {
     let room_id = escape(follower.room.room_id());
     let path = format!("{V1}/timestamp_to_event/{room_id}?ts={ts}&dir={dir}");
-    let request = follower.matrix.client.get(follower.holder, path);
+    let request = follower.matrix.client.get(follower.holder, path).lane(Lane::Delivery);
     let request = request.timeout(Timers::DEFAULT.matrix.slowest_answer);
     let Nearest { event_id, origin_server_ts } = request.send().await?.json().await?;
     Ok(Answer::Nearest(event_id, origin_server_ts))

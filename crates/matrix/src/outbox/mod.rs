@@ -15,9 +15,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use roomstate_event::json::Raw;
 use roomstate_event::{EventId, RoomId, ServerName, base64};
-use roomstate_federation::{ClientError, now, sleep_until};
+use roomstate_federation::{ClientError, Lane, now, sleep_until};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::delivery::{Mention, Pace};
+use roomstate_protocol::delivery::{Mention, Pace, Patience};
 use roomstate_protocol::{Backoff, Timers};
 use serde::Deserialize;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -67,6 +67,8 @@ struct Destination {
     heard_from: Notify,
     /// Somebody waits for its events to be confirmed.
     awaited: Notify,
+    /// No inquiry is to be put off for the events that have been sent.
+    hurry: watch::Sender<()>,
     questions: Arc<Semaphore>,
 }
 
@@ -77,7 +79,18 @@ impl Default for Destination {
             turn: Default::default(),
             heard_from: Notify::new(),
             awaited: Notify::new(),
+            hurry: watch::Sender::default(),
             questions,
+        }
+    }
+}
+
+impl Matrix {
+    /// Has a follower asked about its events without further [`Patience`], since it lacks one or somebody waits.
+    pub fn hurry_confirmations(&self, name: &ServerName) {
+        if let Some(destination) = self.outbox.destinations.lock().get(name).and_then(Weak::upgrade)
+        {
+            destination.hurry.send_replace(());
         }
     }
 }
@@ -167,6 +180,7 @@ pub async fn until_sent(matrix: &Matrix, room: &RoomHandle, name: &ServerName) {
                 return;
             }
             matrix.outbox.heard_from(name);
+            matrix.hurry_confirmations(name);
             matrix.outbox.destination(name).awaited.notify_waiters();
             sleep(*pauses.start()).await;
         }
@@ -191,6 +205,8 @@ impl Sender {
         // It is `None` once the follower has turned out to run roomstate.
         let (mut news, mut dropped) = (Some(News::default()), None);
         let (mut pace, mut alert) = (Pace::of_inquiries(), HoldAlert::new(self.checker.clone()));
+        let (mut patience, mut hurry) = (Patience::default(), self.destination.hurry.subscribe());
+        let mut gaps = room.watch();
         let _ = summary.wait_for(|it| it.standing.is_serving()).await;
         self.find_place().await;
         loop {
@@ -211,10 +227,19 @@ impl Sender {
             };
             news = Some(News::default());
             alert.set(work.hold.as_ref());
-            let mut check_at =
-                (checking.is_empty() && !work.to_check.is_empty()).then(|| pace.next());
+            // The crossing of a gap goes by what its source has confirmed.
+            if hurry.borrow_and_update().has_changed()
+                || !work.may_check_wait
+                || gaps.borrow().waiting > 0
+            {
+                patience.hurry();
+            }
+            let is_patient = patience.next() > now().time;
+            let mut check_at = (checking.is_empty() && !work.to_check.is_empty())
+                .then(|| pace.next().max(patience.next()));
             if check_at.take_if(|at| work.is_check_urgent || *at <= now().time).is_some() {
                 pace.count(now().time);
+                patience.note_inquiry(now().time, work.to_check.len());
                 checking.spawn(self.checker.clone().check(work.to_check, work.has_user));
             }
             if let Some((id, _)) = work.dropped
@@ -225,6 +250,9 @@ impl Sender {
             }
             if !work.to_send.is_empty() {
                 news = self.send(work.to_send).await.map(|sent| News { sent, ..News::default() });
+                if news.as_ref().is_some_and(|it| !it.sent.is_empty()) {
+                    patience.note_sent(now().time);
+                }
             } else if !work.may_read_on {
                 let other_events = async {
                     let _ = summary.changed().await;
@@ -242,6 +270,8 @@ impl Sender {
                     () = self.destination.awaited.notified(), if check_at.is_some() => {
                         pace = Pace::of_inquiries();
                     }
+                    Ok(()) = hurry.changed(), if is_patient => patience.hurry(),
+                    true = async { gaps.wait_for(|it| it.waiting > 0).await.is_ok() }, if is_patient => {}
                     _ = self.wake.changed() => {}
                     () = other_events => {}
                 }
@@ -341,6 +371,7 @@ pub(super) async fn send_transaction(
     let _turn = destination.turn.lock().await;
     let request = matrix.client.put(name, format!("/_matrix/federation/v1/send/{id}"));
     request
+        .lane(Lane::Delivery)
         .json(&wire::OwnTransaction::new(matrix, pdus))
         .timeout(Timers::DEFAULT.matrix.matrix_transaction)
         .send()

@@ -9,7 +9,7 @@ use roomstate_node::tables::{OWED_EVENTS, PASSED_BEFORE_A_WITHDRAWAL};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_protocol::Time;
 use roomstate_protocol::delivery::{Change, Finding, Hold, Mention, Owed, Sent};
-use roomstate_room::Position;
+use roomstate_room::{Membership, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Follower, Share, roster, store_follower};
@@ -45,6 +45,8 @@ pub(super) struct Work {
     pub to_send: Vec<(EventId, Raw)>,
     pub to_check: Vec<Sent>,
     pub is_check_urgent: bool,
+    /// Whether those are only messages and joins, which have probably arrived.
+    pub may_check_wait: bool,
     /// Whether one of our users is in the room. It is only looked up for a check.
     pub has_user: bool,
     pub hold: Option<Hold>,
@@ -112,8 +114,14 @@ pub(super) fn work_for(
         }
         let to_check = owed.unchecked().into_iter().map(|it| describe(room, it));
         let to_check = to_check.collect::<Result<Vec<_>, _>>()?;
+        let is_usual = |it: &Sent| {
+            !it.is_state
+                || room.position(&it.id).and_then(|it| room.membership_at(it))
+                    == Some(Membership::Join)
+        };
         Ok(Work {
             to_send,
+            may_check_wait: owed.is_all_well() && to_check.iter().all(is_usual),
             has_user: !to_check.is_empty() && room.present().is_in_room(&context.settings.name)?,
             to_check,
             is_check_urgent: owed.is_check_urgent(),

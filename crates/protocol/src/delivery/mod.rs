@@ -8,7 +8,9 @@ pub mod carrier;
 mod inquiry;
 mod owed;
 mod pace;
+mod patience;
 
 pub use self::inquiry::{Answer, Finding, Inquiry, Mention, Question, Sent};
 pub use self::owed::{Change, Hold, Owed};
 pub use self::pace::Pace;
+pub use self::patience::Patience;

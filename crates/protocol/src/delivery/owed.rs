@@ -166,6 +166,15 @@ impl Owed {
         self.unchecked().len() >= MAX_UNDER_WAY / 2
     }
 
+    /// Whether nothing suggests that the follower has dropped an event.
+    pub fn is_all_well(&self) -> bool {
+        let is_well = |it: &Entry| match it.phase {
+            Phase::Due => it.sendings == 0,
+            phase => phase == Phase::Sent(Mention::Named) && it.sendings == 1,
+        };
+        !self.is_beside_hole && self.entries.iter().all(is_well)
+    }
+
     /// Notes what asking for those has found.
     pub fn note_checked(
         &mut self,

@@ -13,8 +13,10 @@ timers! {
     /// A follower is asked for the last event of a transaction after these pauses. It is taken to have
     /// dropped what it lacks once it has stored nothing more for the longest.
     outbox_check: RangeInclusive<Duration> = millis(100)..=secs(2),
-    /// In steady talk, a follower is asked this often which of a room's events have arrived.
+    /// After a burst, a follower is asked at most this often which of a room's events have arrived.
     outbox_inquiries: Duration = secs(2),
+    /// In steady talk, that inquiry waits for a pause of this length. No event waits for more than the longest.
+    outbox_patience: RangeInclusive<Duration> = millis(250)..=secs(60),
     /// Questions about single events that we only relay go to a follower at this interval.
     outbox_relayed_questions: Duration = millis(250),
     /// An event that a follower does not show is sent again after these pauses, which grow gently.
