@@ -13,8 +13,10 @@ timers! {
     /// A follower is asked for the last event of a transaction after these pauses. It is taken to have
     /// dropped what it lacks once it has stored nothing more for the longest.
     outbox_check: RangeInclusive<Duration> = millis(100)..=secs(2),
-    /// In steady talk, a follower is asked this often which of a room's events have arrived.
+    /// After a burst, a follower is asked at most this often which of a room's events have arrived.
     outbox_inquiries: Duration = secs(2),
+    /// In steady talk, that inquiry waits for a pause of this length. No event waits for more than the longest.
+    outbox_patience: RangeInclusive<Duration> = millis(250)..=secs(60),
     /// Questions about single events that we only relay go to a follower at this interval.
     outbox_relayed_questions: Duration = millis(250),
     /// An event that a follower does not show is sent again after these pauses, which grow gently.
@@ -46,6 +48,14 @@ timers! {
     /// A room looks for a gap to cross after these pauses. The first is also how long it waits for a
     /// missing ancestor, once it has an assumption.
     gap_rounds: RangeInclusive<Duration> = secs(2)..=secs(30),
+    /// What a crossed gap lacks is asked for after these pauses, which grow gently.
+    gap_refills: RangeInclusive<Duration> = secs(2)..=secs(3600),
+    /// After a first few, a room withdraws its own assumptions this often at most.
+    own_withdrawals: Duration = secs(600),
+    /// The next administrator is followed once a higher one's server has been unreachable for this long.
+    source_absence: Duration = secs(3600),
+    /// Sends wait this long at most for the crossing of a gap on which an administrator's server has built.
+    crossing_wait: Duration = secs(20),
     /// The states at all ends of a gap are fetched for this long at most: briefly for a join, and longer in a room
     /// whose users would miss the events that are skipped otherwise.
     full_cut: RangeInclusive<Duration> = secs(10)..=secs(60),
