@@ -44,6 +44,7 @@ class Run(Loads, Faults):
         lanes += [(self.disk_fault, group, [it.split("-")[1] for it in faults if it.startswith(name)]) for name, group in (("lone", self.lones), ("member", self.members))]
         lanes += [(self.clock_fault, self.targets[n::3] * ("clock-step" in faults)) for n in range(3)]
         lanes.append((self.slow_disk_fault, self.targets * ("slow-disk" in faults)))
+        writers += [self.spawn(self.lead_fault, until=calm)] if "lead" in faults and self.args.share_rounds else []
         writers += [self.spawn(*lane, until=calm) for lane in lanes if lane[-1]]
         writers += [self.spawn(self.upgrade)] if self.args.upgrade_from else []
         time.sleep(self.args.seconds)
