@@ -20,11 +20,11 @@ pub(super) struct Entry {
     pub is_redacted: bool,
     /// Whether it came loose, and the heads have not led to it since.
     pub is_unmerged: bool,
-    /// Whether an earlier entry has it without its content.
+    /// Whether an earlier entry has it hidden, or without its content.
     pub is_repeat: bool,
     /// Whether it has filled a gap, so that newer events lie before it.
     pub is_backfilled: bool,
-    /// Whether a reader may have got it before it was hidden.
+    /// Whether a reader may have got it before it was hidden, or before it came again.
     pub was_shown: bool,
 }
 
@@ -65,6 +65,11 @@ impl Row {
     /// See [`Entry::is_unmerged`].
     pub fn is_unmerged(&self) -> bool {
         self.bytes[FLAGS_AT] & UNMERGED != 0
+    }
+
+    /// See [`Entry::is_repeat`].
+    pub fn is_repeat(&self) -> bool {
+        self.bytes[FLAGS_AT] & REPEAT != 0
     }
 
     /// Whether the event came without its content, although no redaction that we know explains that.
@@ -119,7 +124,7 @@ impl Row {
             anchor: u64::from_be_bytes(*self.bytes.first_chunk()?),
             is_redacted: self.bytes[FLAGS_AT] & REDACTED != 0,
             is_unmerged: self.is_unmerged(),
-            is_repeat: self.bytes[FLAGS_AT] & REPEAT != 0,
+            is_repeat: self.is_repeat(),
             is_backfilled: self.bytes[FLAGS_AT] & BACKFILLED != 0,
             was_shown: self.bytes[FLAGS_AT] & WAS_SHOWN != 0,
         })

@@ -84,15 +84,17 @@ pub(super) fn migrate(
     }
     for position in progress.timeline.first..progress.timeline.next {
         let row = Row::at(member, database, position)?;
-        let row = row.filter(|it| it.is_unmerged() || !has_listed_restrictions);
-        let Some(Entry { event, is_unmerged, .. }) = row.and_then(|it| it.decode(member)) else {
-            continue;
-        };
-        let id = event.pdu.id();
+        let row = row.filter(|it| it.is_unmerged() || it.is_repeat() || !has_listed_restrictions);
+        let Some(mut entry) = row.and_then(|it| it.decode(member)) else { continue };
+        if entry.is_repeat {
+            entry.was_shown = true;
+            store(member, database, position, &entry)?;
+        }
+        let (id, Entry { event, is_unmerged, .. }) = (entry.event.pdu.id(), entry);
         if is_unmerged {
             let marked = ledger::load(member, database, &id)?;
             ledger::save(member, database, &id, marked)?;
-        } else if event.is_accepted && restricts(&event.pdu) {
+        } else if !has_listed_restrictions && event.is_accepted && restricts(&event.pdu) {
             let is_past =
                 event.pdu.event_type() == POWER_LEVELS && Some(id) != progress.power_levels;
             restrictions.extend((!is_past).then_some(event.pdu));
@@ -105,7 +107,7 @@ pub(super) fn migrate(
         let Some((position, mut entry)) = entry_of(member, database, &id)? else { continue };
         let marked = Marked { is_withheld: true, ..ledger::load(member, database, &id)? };
         ledger::save(member, database, &id, marked)?;
-        (entry.event.is_shown, entry.was_shown) = (false, was_shown);
+        (entry.event.is_shown, entry.was_shown) = (false, entry.was_shown || was_shown);
         store(member, database, position, &entry)?;
         moves.ask_again([id]);
     }

@@ -82,9 +82,10 @@ pub(super) fn page(
     Ok(TimelinePage { events, start, next: Cursor { epoch, position: end }, is_limited, has_gap })
 }
 
-/// An event comes a second time only for its content, which a redaction may have erased since.
-pub(super) fn as_clients_see_it(Entry { event, is_repeat, .. }: Entry) -> JudgedEvent {
-    JudgedEvent { is_shown: event.is_shown && (!is_repeat || event.pdu.is_whole()), ..event }
+/// An event that readers have had comes a second time only for its content, which a redaction may have erased since.
+pub(super) fn as_clients_see_it(Entry { event, is_repeat, was_shown, .. }: Entry) -> JudgedEvent {
+    let is_useless = is_repeat && was_shown && !event.pdu.is_whole();
+    JudgedEvent { is_shown: event.is_shown && !is_useless, ..event }
 }
 
 /// How some marks have come.
@@ -212,7 +213,11 @@ fn revise(
     let again = |entry| Entry { is_repeat: true, is_unmerged: !after.is_merged(), ..entry };
     if let Some(copy) = whole {
         let event = JudgedEvent::new(copy.clone(), entry.event.state_hash, entry.event.is_accepted);
-        return Ok(Some(again(Entry { event: JudgedEvent { is_shown: true, ..event }, ..entry })));
+        return Ok(Some(again(Entry {
+            event: JudgedEvent { is_shown: true, ..event },
+            was_shown: true,
+            ..entry
+        })));
     }
     match (is_shown_now, after.is_shown()) {
         (false, true) => match member.passers.lock().show(row.position, entry.was_shown) {
@@ -220,7 +225,7 @@ fn revise(
             Return::Repeat => return Ok(Some(again(entry))),
             Return::Limited => view.progress.timeline.skip(),
         },
-        (true, false) => entry.was_shown = member.passers.lock().hide(row.position),
+        (true, false) => entry.was_shown |= member.passers.lock().hide(row.position),
         _ => {}
     }
     if is_shown_now != after.is_shown() {
@@ -315,7 +320,7 @@ mod tests {
 
     #[test]
     fn an_event_that_came_blank_does_not_come_blank_again() {
-        let is_shown = |pdu: Pdu, is_repeat| {
+        let is_shown = |pdu: Pdu, is_repeat, was_shown| {
             let event = JudgedEvent { is_shown: true, ..JudgedEvent::new(pdu, Hash::EMPTY, true) };
             as_clients_see_it(Entry {
                 event,
@@ -324,7 +329,7 @@ mod tests {
                 is_unmerged: false,
                 is_repeat,
                 is_backfilled: false,
-                was_shown: false,
+                was_shown,
             })
             .is_shown
         };
@@ -336,7 +341,8 @@ mod tests {
             ..Template::default()
         };
         let whole = message.build(RoomVersion::V11).unwrap();
-        assert!(is_shown(whole.redacted(), false) && is_shown(whole.clone(), true));
-        assert!(!is_shown(whole.redacted(), true));
+        assert!(is_shown(whole.redacted(), false, true) && is_shown(whole.clone(), true, true));
+        assert!(!is_shown(whole.redacted(), true, true));
+        assert!(is_shown(whole.redacted(), true, false), "no reader has had it");
     }
 }
