@@ -109,7 +109,8 @@ impl Stage {
             let timeline = self.member.get(&self.scene.path("timeline?limit=500")).json;
             let events = timeline["events"].as_array().cloned().unwrap_or_default();
             let find = |id: EventId| events.iter().find(|it| it["event_id"] == json!(id));
-            assert!(find(self.old).is_none() && (find(ban).is_none() || find(evasion).is_none()));
+            assert!(find(self.old).is_none(), "history has come");
+            assert!(find(ban).is_none() || find(evasion).is_none(), "{timeline}");
             [goodbye, redaction, ban, last].iter().all(|&it| find(it).is_some())
                 && find(target).is_some_and(|it| it["event"]["content"] == json!({}))
         });
