@@ -8,12 +8,13 @@ use roomstate_certificate::Hash;
 use roomstate_certificate::marks::{Answer, Judgement, Level, Listed, MAX_LISTED, Question};
 use roomstate_event::EventId;
 use roomstate_lab::loopback::Network;
+use roomstate_node::Priority;
 use roomstate_protocol::feed::updates::Message;
 use serde_json::{Value, json};
 
-use crate::federating::{resolved, through};
+use crate::federating::through;
 use crate::forging::{ALL_WAYS, Lies, Way};
-use crate::harness::{Node, eventually};
+use crate::harness::{Node, block_on, eventually};
 use crate::members::Reader;
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::scene::{POWER_LEVELS, Player, Scene};
@@ -55,7 +56,7 @@ impl Stage {
             lies: Lies::default(),
             _network: network,
         };
-        stage.until_all_hold_the_room();
+        stage.until_all_hold(old);
         stage.cast.join(&stage.member, &[&stage.feeder().name], "verified");
         stage.until_shown(stage.scene.say(0));
         eventually(|| stage.standing()["feeder"] == stage.feeder().name);
@@ -74,11 +75,11 @@ impl Stage {
         self.reader.until(&self.member, &event.to_string());
     }
 
-    fn until_all_hold_the_room(&self) {
-        let all = resolved(&self.scene.residents[0]).as_u64().unwrap() as usize;
-        eventually(|| {
-            self.cast.rogues.iter().all(|it| it.server().rooms()[0].summary().resolved >= all)
-        });
+    fn until_all_hold(&self, event: EventId) {
+        for room in self.cast.rogues.iter().flat_map(|it| it.server().rooms()) {
+            let find = || room.run(Priority::Live, move |it| Ok(it.position(&event)));
+            eventually(|| block_on(find()).unwrap().is_some());
+        }
     }
 
     /// The troll sends a line of messages, which are returned.
@@ -93,7 +94,7 @@ impl Stage {
     fn miss_a_backlog(&mut self) -> Vec<EventId> {
         self.member.kill();
         let said = self.troll_says(self.scene.say(0), 8 * MAX_LISTED);
-        self.until_all_hold_the_room();
+        self.until_all_hold(said[said.len() - 1]);
         said
     }
 
