@@ -175,7 +175,7 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
         let update = Update { answers, shared };
         messages.push(update.to_bytes());
         messages.push([Message::Heartbeat, Message::Update(update.into())].map(|it| it.to_bytes()).concat());
-        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1, unmerged: None }.to_bytes());
+        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1 }.to_bytes());
     }
     messages
 }
