@@ -1,18 +1,21 @@
 //! Events that the timeline lacks. Any resident gives their copies, and the witnesses their marks.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::io;
 
 use roomstate_certificate::JudgedEvent;
-use roomstate_certificate::marks::{Judgement, Question, Span};
+use roomstate_certificate::marks::{Judgement, Listed, Question, Span};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_protocol::feed::updates::{Events, EventsRequest, MAX_BYTES};
 use roomstate_protocol::feed::view::{Count, Facts};
 use roomstate_room::Reach;
+use roomstate_store::Database;
 
+use super::entries::entry_of;
 use super::marks::not_alike;
 use super::reach::POWER_LEVELS;
 use super::residents::Miss;
-use super::{Inner, Member, MemberError, TIMERS};
+use super::{Inner, Member, MemberError, TIMERS, ledger};
 use crate::rooms::{Levels, member_erasures};
 
 /// So many residents get a try whose state hashes the witnesses do not confirm.
@@ -139,30 +142,51 @@ impl Inner {
 
 impl Member {
     /// At least one of the events that are asked for, with verdicts and state hashes that the witnesses confirm.
+    /// They are asked only about those that the timeline has no mark for.
     pub(super) async fn fetch_judged(
         &self,
         request: &EventsRequest,
     ) -> Result<Vec<Fetched>, MemberError> {
-        let (create, heads, mut doubted) =
-            (self.create.id(), self.judging_heads().await?, Vec::new());
+        let mut doubted = Vec::new();
         while doubted.len() < MOST_DOUBTED {
-            let (resident, events) = self.some_events(request, &doubted).await?;
-            let (heads, listed) = (heads.clone(), events.listed());
-            let question =
-                Question { create, heads, bases: Vec::new(), span: Span::ALL, events: listed };
-            if question.events.iter().all(|it| !it.is_bare()) {
-                let is_decided = |count: &Count| count.facts().all(|it| it.is_shown.is_some());
-                let agreement =
-                    self.ask_marks(question, TIMERS.join.join_doubt, is_decided).await?;
-                let facts = Vec::from_iter(agreement.count().facts());
-                let copies = events.0.into_iter().map(|it| it.0);
-                if let Some(judged) = copies.zip(facts).map(Fetched::new).collect() {
-                    return self.without_erased_words(judged).await;
-                }
+            let (resident, Events(events)) = self.some_events(request, &doubted).await?;
+            let ids = Vec::from_iter(events.iter().map(|it| it.0.id()));
+            let stored =
+                self.read(|member, database, _| marked_among(member, database, ids)).await?;
+            let unmarked = events.iter().filter(|it| !stored.contains_key(&it.0.id()));
+            let listed = unmarked
+                .map(|(copy, state_hash)| Listed { id: copy.id(), state_hash: *state_hash });
+            let facts = Box::pin(self.facts_of(listed.collect())).await;
+            let judge = |(copy, _): (Pdu, _)| match stored.get(&copy.id()) {
+                Some(event) => Some(Fetched::stored(copy, event)),
+                None => facts.as_ref().ok()?.get(&copy.id()).and_then(|it| Fetched::new(copy, it)),
+            };
+            let (count, judged) =
+                (events.len(), Vec::from_iter(events.into_iter().map_while(judge)));
+            match facts {
+                // Without the witnesses, a page ends where the timeline does.
+                Err(silence) if judged.is_empty() => return Err(silence),
+                Ok(_) if judged.len() < count => doubted.push(resident),
+                _ => return self.without_erased_words(judged).await,
             }
-            doubted.push(resident);
         }
         Err(MemberError::unanswered("the witnesses do not confirm the events that residents give"))
+    }
+
+    async fn facts_of(
+        &self,
+        mut events: Vec<Listed>,
+    ) -> Result<HashMap<EventId, Facts>, MemberError> {
+        // With such a state hash, a resident could have us ask about descent alone.
+        events.retain(|it| !it.is_bare());
+        if events.is_empty() {
+            return Ok(HashMap::new());
+        }
+        let (create, heads) = (self.create.id(), self.judging_heads().await?);
+        let question = Question { create, heads, bases: Vec::new(), span: Span::ALL, events };
+        let is_decided = |count: &Count| count.facts().all(|it| it.is_shown.is_some());
+        let agreement = self.ask_marks(question, TIMERS.join.join_doubt, is_decided).await?;
+        Ok(agreement.count().facts().map(|it| (it.listed.id, it)).collect())
     }
 
     /// The resident may lack a redaction that we have, or ignore it.
@@ -183,7 +207,7 @@ impl Member {
 }
 
 impl Fetched {
-    fn new((copy, facts): (Pdu, Facts)) -> Option<Self> {
+    fn new(copy: Pdu, facts: &Facts) -> Option<Self> {
         let reach = match facts.judgement.filter(|_| facts.is_in == Some(true)) {
             Some(Judgement::RedactsOwn) => Some(Reach::OwnServer),
             Some(Judgement::RedactsAny) => Some(Reach::Anybody),
@@ -193,4 +217,33 @@ impl Fetched {
         let event = JudgedEvent { is_shown: facts.is_shown == Some(true), ..event };
         Some(Self { event, reach, is_undecided: facts.is_shown.is_none() })
     }
+
+    /// A resident's copy may have the content that the timeline's lacks. A stored redaction has been seen to.
+    fn stored(copy: Pdu, stored: &JudgedEvent) -> Self {
+        let event = match stored.pdu.is_whole() {
+            true => stored.clone(),
+            false => JudgedEvent {
+                is_shown: stored.is_shown,
+                ..JudgedEvent::new(copy, stored.state_hash, stored.is_accepted)
+            },
+        };
+        Self { event, reach: None, is_undecided: false }
+    }
+}
+
+/// Those of some events that the timeline has, under a mark that still counts.
+fn marked_among(
+    member: &Inner,
+    database: &mut Database,
+    ids: Vec<EventId>,
+) -> io::Result<HashMap<EventId, JudgedEvent>> {
+    let mut marked = HashMap::new();
+    for id in ids {
+        if let Some((_, entry)) = entry_of(member, database, &id)?
+            && !ledger::load(member, database, &id)?.is_withheld
+        {
+            marked.insert(id, entry.event);
+        }
+    }
+    Ok(marked)
 }
