@@ -412,6 +412,14 @@ impl Present<'_> {
         let Access::UpTo(tips) = self.access(server)? else { return Ok(()) };
         let [tips, events] = [&tips[..], ids]
             .map(|ids| Vec::from_iter(ids.iter().filter_map(|id| self.room.position(id))));
+        // A removal that a later one descends from was not the server's last.
+        let pairs = Vec::from_iter(tips.iter().flat_map(|&a| tips.iter().map(move |&b| [a, b])));
+        let passed = pairs
+            .iter()
+            .zip(self.room.precede(&pairs))
+            .filter(|(it, precedes)| *precedes && it[0] != it[1]);
+        let passed = HashSet::<_>::from_iter(passed.map(|it| it.0[0]));
+        let tips = Vec::from_iter(tips.into_iter().filter(|it| !passed.contains(it)));
         let pairs = events
             .iter()
             .flat_map(|&event| tips.iter().flat_map(move |&tip| [[tip, event], [event, tip]]));
