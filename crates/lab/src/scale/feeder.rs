@@ -131,6 +131,7 @@ impl Feeding {
         let (world, server, now) = (self.world.clone(), self.server, self.world.clock.time());
         match action {
             tree::Action::Lead(wishes) => {
+                self.lead.note_followers(self.tree.followers());
                 self.lead.handle(now, lead::Input::Wished(WisherId(0), wishes))
             }
             tree::Action::Feed(_, Emitted::Round(id, round)) => {

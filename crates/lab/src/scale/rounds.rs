@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use roomstate_event::ServerName;
 use roomstate_protocol::feed::tree::wire::{Reply, Report, Request, Rival};
@@ -67,10 +68,13 @@ impl Streams {
     }
 
     pub fn carry_out(&self, action: Action) {
+        let opening = self.world.timers.rounds.opening;
         match action {
-            Action::Follow(stream, parent, request) => self.request(&parent, Some(stream), request),
-            Action::Report(parent, request) => self.request(&parent, None, request),
-            Action::Look(other) => self.request(&other, None, Request::Look),
+            Action::Follow(stream, parent, request, patience) => {
+                self.request(&parent, Some(stream), request, patience)
+            }
+            Action::Report(parent, request) => self.request(&parent, None, request, opening),
+            Action::Look(other) => self.request(&other, None, Request::Look, opening),
             Action::Reply(stream, reply) => {
                 let is_granted = matches!(reply, Reply::Granted { .. });
                 self.write(stream, |theirs| Input::Replied(theirs, reply));
@@ -89,7 +93,13 @@ impl Streams {
         }
     }
 
-    fn request(&self, to: &ServerName, stream: Option<StreamId>, request: Request) {
+    fn request(
+        &self,
+        to: &ServerName,
+        stream: Option<StreamId>,
+        request: Request,
+        patience: Duration,
+    ) {
         let (world, deliver, ends) = (self.world.clone(), self.deliver.clone(), self.ends.clone());
         let (server, to, name) =
             (self.server, server_named(to), self.world.network.name(self.server));
@@ -113,8 +123,7 @@ impl Streams {
                     .filter(|()| world.is_resident(to))
                     .map(|()| deliver(to, news))
             };
-            let served =
-                world.network.request((server, to), world.timers.rounds.opening, serve).await;
+            let served = world.network.request((server, to), patience, serve).await;
             if let (Some(stream), None) = (stream, served.flatten()) {
                 deliver(server, News::Input(Input::Ended(stream)));
             }

@@ -88,6 +88,10 @@ impl Leading {
             if let Input::Left(id) = &input {
                 self.followers.remove(id);
             }
+            if matches!(input, Input::Wished(..)) {
+                let status = self.feeds.rounds_status(self.room.room_id());
+                self.lead.note_followers(status.map_or(0, |it| it.followers));
+            }
             self.lead.handle(now().time, input);
             while let Some(action) = self.lead.poll_action() {
                 self.act(action);

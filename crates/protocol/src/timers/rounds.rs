@@ -16,7 +16,7 @@ timers! {
     silence: Duration = secs(1),
     /// A server that has a part in shared rounds looks at its timers this often.
     review: Duration = millis(100),
-    /// A new stream gets this long for its reply, which takes a new connection.
+    /// A relay gets this long for its reply, which takes a new connection. Each search in vain adds as much, up to `lease`.
     opening: Duration = millis(1500),
     /// A feeder that lacks a parent asks the lead for more relays after these pauses.
     parent_search: RangeInclusive<Duration> = secs(1)..=secs(30),
@@ -26,11 +26,12 @@ timers! {
     repeated_report: Duration = millis(700),
     /// It reports this often in any case, which shows that it is still there.
     report: Duration = secs(3),
-    /// A child that has not reported for this long loses its place.
+    /// A child that has not reported for this long loses its place, and a lead that has been silent for as long is left.
+    /// On overloaded machines, giving up sooner would only repeat the work.
     lease: Duration = secs(7),
     /// A feeder tries another lead when none of its members has got a round that was due this long ago.
     starved: Duration = secs(2),
-    /// It does so too when a wish has waited this long. A lead that has been silent for as long is left.
+    /// It does so too when a wish has waited this long. A lead that has been silent for as long makes way for another.
     ignored: Duration = secs(3),
     /// And it does so when a round neither leads to nor lists an event that the feeder has held for this long.
     omitted: Duration = millis(1500),

@@ -122,7 +122,7 @@ impl Children {
             Ok(readers.map(|it| it.0).collect())
         };
         let room = self.room.clone();
-        async move { room.run_admitted(Priority::Feed, job).await.unwrap_or_default() }
+        async move { room.run_admitted(Priority::Live, job).await.unwrap_or_default() }
     }
 
     /// The children share the cost, and the bytes count once.

@@ -254,6 +254,7 @@ impl Driver {
         match action {
             Action::Lead(wishes) if wishes.witnesses.is_empty() => self.lead = None,
             Action::Lead(wishes) => {
+                self.publish();
                 self.lead.get_or_insert_with(|| feeds.lead(&room)).wishes.send_replace(wishes);
             }
             Action::Feed(lead, news) if *lead == *feeds.witnesses.own_name() => {
@@ -265,10 +266,11 @@ impl Driver {
                 let done = |omits| Done::Input(Input::Examined { lead, omits });
                 self.begin(examining.map(|it| it.map_or(Done::Nothing, done)));
             }
-            Action::Follow(stream, parent, request) => {
+            Action::Follow(stream, parent, request, patience) => {
                 let (end, visits) = (CancellationToken::new(), self.visits.clone());
                 self.parents.insert(stream, end.clone().drop_guard());
-                let reading = parents::follow(feeds, room, (stream, parent), request, visits);
+                let reading =
+                    parents::follow(feeds, room, (stream, parent), (request, patience), visits);
                 self.room.spawn(end.run_until_cancelled_owned(reading).map(drop));
             }
             Action::Report(parent, request) => {

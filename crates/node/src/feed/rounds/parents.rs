@@ -34,13 +34,17 @@ pub(super) async fn follow(
     feeds: Feeds,
     room: RoomHandle,
     (id, parent): (StreamId, ServerName),
-    request: Request,
+    (request, patience): (Request, Duration),
     visits: mpsc::Sender<Visit>,
 ) {
     let tell = async |input| visits.send(Visit::Input(input)).await.ok();
     let reading = async {
         let Request::Follow { lead, .. } = &request else { return None::<()> };
-        let opening = timeout(TIMERS.opening, open(&feeds, &room, &parent, &request));
+        // Other servers have named the parent, and could name any server in the world.
+        let names = vec![parent.clone()];
+        let in_room = move |room: &mut LiveRoom| Ok(others_in_room(room, names));
+        room.run_admitted(Priority::Live, in_room).await.ok()?.first()?;
+        let opening = timeout(patience, open(&feeds, &room, &parent, &request));
         let (reply, mut stream) = opening.await.ok()??;
         tell(Input::Replied(id, reply)).await?;
         let mut paid_off_at = now().time;
@@ -67,16 +71,13 @@ pub(super) async fn follow(
     tell(Input::Ended(id)).await;
 }
 
-/// Other servers have named the parent, so it must be in the room. One that does not know of rounds answers 404.
+/// A server that does not know of rounds answers 404.
 async fn open(
     feeds: &Feeds,
     room: &RoomHandle,
     parent: &ServerName,
     request: &Request,
 ) -> Option<(Reply, Stream)> {
-    let names = vec![parent.clone()];
-    let in_room = move |room: &mut LiveRoom| Ok(others_in_room(room, names));
-    room.run(Priority::Feed, in_room).await.ok()?.first()?;
     let sent = build(feeds, room, parent, request).max_response_bytes(usize::MAX).send().await;
     let response =
         sent.inspect_err(|error| tracing::debug!(%parent, %error, "no rounds come from there"));
@@ -91,7 +92,7 @@ pub(super) fn post(
     to: &ServerName,
     request: &Request,
 ) -> impl Future<Output = Option<Bytes>> + use<> {
-    let request = build(feeds, room, to, request).timeout(TIMERS.opening).max_response_bytes(4096);
+    let request = build(feeds, room, to, request).timeout(TIMERS.report).max_response_bytes(4096);
     async move { request.send().await.ok()?.bytes().await.ok() }
 }
 

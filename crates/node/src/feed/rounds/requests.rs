@@ -47,7 +47,7 @@ pub(in crate::feed) async fn rounds(
     let (mut body, room, sender): (Request, _, _) =
         (request.json()?, feeds.room(&room_id)?, request.sender());
     require_limits(&body)?;
-    let (asker, is_report) = (sender.clone(), matches!(body, Request::Report { .. }));
+    let asker = sender.clone();
     let job = move |room: &mut LiveRoom| {
         room.present().require_gossip_access(&asker.name)?;
         if let Request::Follow { lead, report, .. } | Request::Report { lead, report } = &mut body
@@ -59,13 +59,12 @@ pub(in crate::feed) async fn rounds(
         }
         Ok(body)
     };
-    let priority = if is_report { Priority::Feed } else { Priority::Live };
     let visit = |visit| {
         let sent = feeds.with_tree(&room, |it| it.visits.try_send(visit).is_ok());
         sent.then_some(())
             .ok_or_else(|| JobError::overloaded("too many requests for rounds are waiting"))
     };
-    match room.run_as(sender.clone(), priority, job).await? {
+    match room.run_as(sender.clone(), Priority::Live, job).await? {
         Request::Look => {
             Ok(Json(feeds.outlook(&room_id).and_then(|it| it.largest_lead)).into_response())
         }

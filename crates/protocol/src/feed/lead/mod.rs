@@ -92,6 +92,7 @@ pub struct Lead {
     random: Random,
     /// How many leads may be asking the same witnesses.
     leads: u32,
+    has_followers: bool,
     wishers: BTreeMap<WisherId, Wishes>,
     /// The wisher whose bases go first in the next round, or the one after it.
     turn: WisherId,
@@ -135,6 +136,7 @@ impl Lead {
             timers,
             random,
             leads: 1,
+            has_followers: false,
             wishers: BTreeMap::new(),
             turn: WisherId(0),
             tried: BTreeMap::new(),
@@ -182,17 +184,25 @@ impl Lead {
         self.leads = u16::try_from(count).unwrap_or(u16::MAX).into();
     }
 
+    /// Says how many other servers follow. They need its rounds before they can trust it with a wish.
+    pub fn note_followers(&mut self, count: u32) {
+        self.has_followers = count > 0;
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
 
     /// When to call [`handle`](Self::handle) with [`Input::Timeout`]. Never, while nobody wants a witness, or
-    /// before anybody has wished for a base.
+    /// before anybody follows or has wished for a base.
     pub fn poll_timeout(&self) -> Option<Time> {
         let has_wish = self.wishers.values().any(|it| !it.bases.is_empty());
         let is_wanted = self.wishers.values().any(|it| !it.witnesses.is_empty());
-        if self.listing.is_some() || !is_wanted || self.rounds.is_empty() && !has_wish {
+        if self.listing.is_some()
+            || !is_wanted
+            || self.rounds.is_empty() && !has_wish && !self.has_followers
+        {
             return None;
         }
         let timers = &self.timers.feed;

@@ -216,7 +216,7 @@ impl Branch {
             self.is_urgent |=
                 self.asked.len() < MAX_ASKED && self.wishes.witnesses.keys().any(is_new);
         }
-        self.seek_parents(avoided, out);
+        self.seek_parents(avoided, timers, out);
         let has_new_base =
             self.wishes.bases.iter().any(|it| !self.reported_bases.contains(&it.heads));
         let pause = match self.wishes.bases[..] {
@@ -247,7 +247,12 @@ impl Branch {
         }
     }
 
-    fn seek_parents(&mut self, avoided: impl Fn() -> Vec<ServerName>, out: &mut Outbox) {
+    fn seek_parents(
+        &mut self,
+        avoided: impl Fn() -> Vec<ServerName>,
+        timers: &RoundTimers,
+        out: &mut Outbox,
+    ) {
         while self.parents.len() < PARENTS && self.parents.iter().all(|it| it.name != self.lead) {
             let name = match self.relays.pop() {
                 Some(relay) if self.parents.iter().any(|it| it.name == relay) => continue,
@@ -264,7 +269,11 @@ impl Branch {
             };
             let (stream, report) = (out.new_stream(), self.report_to(self.parents.len()));
             let request = Request::Follow { lead: self.lead.clone(), avoided: avoided(), report };
-            out.push(Action::Follow(stream, name.clone(), request));
+            let patience = match name == self.lead {
+                true => timers.lease,
+                false => timers.lease.min(timers.opening * self.search.failures().max(1)),
+            };
+            out.push(Action::Follow(stream, name.clone(), request, patience));
             if self.parents.is_empty() {
                 self.note_report(out.now);
             }

@@ -198,13 +198,13 @@ impl Leads {
         let proven = self.followed.iter().enumerate().filter(|it| health(it.1) == Health::Proven);
         let best = proven.max_by_key(|it| it.1.size()).map(|it| it.0);
         let first_running = self.followed.iter().position(|it| health(it) >= Health::Running);
+        let is_full = self.followed.len() >= MAX_LEADS;
+        let patience = if is_full { self.timers.ignored } else { self.timers.lease };
         self.followed.iter().enumerate().find_map(|(index, lead)| {
             let is_replaced = best.is_some_and(|best| index < best);
             let is_trial = first_running.is_some_and(|it| it < index);
             let why = match (health(lead), lead.silent_for(now)) {
-                (Health::Silent, Some(span)) if is_replaced || span >= self.timers.ignored => {
-                    Fault::Silent
-                }
+                (Health::Silent, Some(span)) if is_replaced || span >= patience => Fault::Silent,
                 // Our own rounds only bridge the search. If all feeders kept to theirs, no witness could lead.
                 (Health::Silent, None) if first_running.is_some() => Fault::Smaller,
                 (Health::Silent, None) if now.since(lead.began) >= self.timers.ignored => {

@@ -18,6 +18,7 @@ pub mod wire;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use roomstate_certificate::marks::Question;
 use roomstate_event::{EventId, ServerName};
@@ -101,14 +102,15 @@ pub enum Input {
 /// What the driver must do.
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// Replace the wishes of our own lead. It rests when they name no witness.
+    /// Replace the wishes of our own lead. It rests when they name no witness. If it has
+    /// [followers](Tree::followers), start it although they name no base.
     Lead(Wishes),
     /// Give our feeder a lead's news. Check the signature of an answer first, unless the lead is this server.
     Feed(ServerName, Emitted),
     /// Hold a lead's round against the room.
     Examine(ServerName, Arc<Question>),
-    /// Open a stream from this server. If no reply comes within `opening`, the stream has ended.
-    Follow(StreamId, ServerName, Request),
+    /// Open a stream from this server. If no reply comes within the time, the stream has ended.
+    Follow(StreamId, ServerName, Request, Duration),
     /// Send a parent this request.
     Report(ServerName, Request),
     /// Send this server [`Request::Look`].

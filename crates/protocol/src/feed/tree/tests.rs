@@ -173,10 +173,10 @@ impl Bench {
 
     fn answer(&mut self, action: Action) -> Option<Input> {
         match action {
-            Action::Follow(stream, lead, _) if self.conduct(&lead) == Conduct::Refusing => {
+            Action::Follow(stream, lead, ..) if self.conduct(&lead) == Conduct::Refusing => {
                 Some(Input::Ended(stream))
             }
-            Action::Follow(stream, lead, _) => {
+            Action::Follow(stream, lead, ..) => {
                 self.streams.insert(stream, lead);
                 Some(Input::Replied(stream, Reply::Granted { depth: 0 }))
             }
@@ -225,7 +225,7 @@ impl Bench {
 
 fn opened(actions: &[Action]) -> Vec<(StreamId, ServerName)> {
     let opened = actions.iter().filter_map(|it| match it {
-        Action::Follow(stream, parent, _) => Some((*stream, parent.clone())),
+        Action::Follow(stream, parent, ..) => Some((*stream, parent.clone())),
         _ => None,
     });
     opened.collect()
@@ -291,6 +291,18 @@ fn servers_that_give_no_rounds_are_passed_over() {
     assert_eq!(bench.lead(), "us");
     bench.run(2);
     assert_eq!(bench.lead(), "c");
+}
+
+#[test]
+fn a_lead_that_takes_seconds_to_reply_is_taken_if_no_other_is_quicker() {
+    let mut bench = Bench::new(64, 32);
+    bench.conducts.extend(["a", "b"].map(|it| (it, Conduct::Silent)));
+    bench.tell(Input::Wished(wishes(&["a", "b"], &[])));
+    bench.run(6);
+    bench.conducts.remove("a");
+    bench.run(1);
+    assert_eq!(bench.lead(), "a");
+    assert!(bench.left().iter().all(|it| it.0 != "a"));
 }
 
 #[test]

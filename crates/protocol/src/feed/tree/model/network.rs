@@ -350,6 +350,8 @@ impl World {
         let request = |stream, request| Step::Request(server, stream, request);
         match action {
             Action::Lead(wishes) => {
+                let it = &mut self.servers[server];
+                it.lead.note_followers(it.tree.followers());
                 self.take(server, Step::Lead(lead::Input::Wished(WisherId(0), wishes)))
             }
             Action::Feed(_, Emitted::Round(id, round)) => {
@@ -365,10 +367,10 @@ impl World {
                     >= TIMERS.rounds.omitted;
                 self.tell(server, Input::Examined { lead, omits });
             }
-            Action::Follow(stream, parent, it) => {
+            Action::Follow(stream, parent, it, patience) => {
                 self.servers[server].streams.insert(stream, None);
                 self.send((server, number(&parent)), 5, request(Some(stream), it));
-                self.after(TIMERS.rounds.opening, server, Step::Unopened(stream));
+                self.after(patience, server, Step::Unopened(stream));
             }
             Action::Report(parent, it) => {
                 self.send((server, number(&parent)), 1, request(None, it))
