@@ -112,10 +112,13 @@ The model found a hole in this at seed 351. An event was pending, then dropped, 
 **The feed waits while pending events are asked about.** Their marks count only at the present heads. A busy room moves five times a second, so every answer would have come too late. The wait is one round trip, and two seconds at most.
 The other choice was to take marks at earlier heads if only calm moves had come since. But a merge without any restriction can put an old ban in force again, so no move is calm for sure.
 
-**A rewind waits until the heads are overdue.** Two feeds can start from the same base. The slower one's update is then a rewind, which withholds all that the other has brought.
+**A rewind waits until the heads are overdue, and until the feeder has been told them.** After a heal two feeds often start from the same base. The slower one's update is then a rewind, which withholds all that the other has brought.
+The first rule alone did not help, since the heads are overdue after any partition. So that feed is asked anew once. Refusing it every time would let a feeder that keeps moving the member hold it on a branch.
 
 **`limited` is the last resort for an event that is shown again.** The simulation demands every event once and no `limited`, and one seed in six broke that after a rewind. The member now remembers whether any reader has passed the event while it was shown, and whether any has while it was hidden.
 It says `limited` only if both are so. Otherwise the event returns in its place, or comes again at the end.
+
+**A blank copy is no gap, but is fetched like one.** The first draft left blanks to the slow rounds with the witnesses, and about one seed in ten ended with events that a feeder had blanked. Now another resident is asked at once, and `has_gap` is set until then.
 
 **A redaction whose power levels are not at hand is pending.** Mostly it cites the present ones, or some in the timeline. Fetching others within the update would let any moderator hold up every member's feed.
 

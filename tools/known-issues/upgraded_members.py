@@ -29,13 +29,30 @@ def ids(page):
     return [it["event_id"] for it in page["events"]]
 
 
+def shows_evasion(server, room):
+    return b"evasion" in server.ok("the timeline", in_room(room.id, "timeline?limit=50")).body
+
+
+def evade_a_ban(room, member):
+    """The member gets a message, and after a heal the ban which it evades."""
+    troll = room.others[1]
+    room.settle()
+    room.links.cut_off(room.admin)
+    time.sleep(1)
+    ban = room.admin.set_membership(room.id, troll.user, "ban")
+    room.await_shown(member, said := troll.say(room.id, "evasion"))
+    room.links.heal()
+    room.admin.post([troll.ok("an event", in_room(room.id, f"events/{escape(said)}")).body])
+    room.await_shown(member, ban, 60)
+    room.await_shown(member, room.admin.say(room.id))
+
+
 @must_hold
 def upgraded_member_hides_a_stored_message_that_evades_a_ban():
     """A member of f13052e7 gets a message, and after a heal the ban which it evades. The residents hide it. Once the member is upgraded,
     it must too, before and after the residents' upgrade. In the control all are upgraded first."""
     room = Room("F G", resident=Resident)
-    troll, member = room.others[1], Upgraded("M")
-    shows = lambda server: b"evasion" in server.ok("the timeline", in_room(room.id, "timeline?limit=50")).body
+    member = Upgraded("M")
     with set_up():
         for resident in room.residents if CONTROL else ():
             upgrade(resident)
@@ -43,29 +60,21 @@ def upgraded_member_hides_a_stored_message_that_evades_a_ban():
         room.links.attach(member)
         member.is_upgraded = CONTROL
         room.let_in(member)
-        room.settle()
-        room.links.cut_off(room.admin)
-        time.sleep(1)
-        ban = room.admin.set_membership(room.id, troll.user, "ban")
-        room.await_shown(member, said := troll.say(room.id, "evasion"))
-        room.links.heal()
-        room.admin.post([troll.ok("an event", in_room(room.id, f"events/{escape(said)}")).body])
-        room.await_shown(member, ban, 60)
-        room.await_shown(member, room.admin.say(room.id))
-        require(not any(map(shows, room.witnesses)), "a resident shows it")
+        evade_a_ban(room, member)
+        require(not any(shows_evasion(it, room) for it in room.witnesses), "a resident shows it")
         upgrade(member)
-    eventually(20, lambda: require(not shows(member), "a new reader of the upgraded member's timeline gets the message"))
+    eventually(20, lambda: require(not shows_evasion(member, room), "a new reader of the upgraded member's timeline gets the message"))
     with set_up():
         for resident in room.residents:
             upgrade(resident)
         room.await_shown(member, room.admin.say(room.id, patience=30), 60)
     room.await_calm(member)
-    require(not shows(member), "once the residents are upgraded too, a new reader of the member's timeline gets the message")
+    require(not shows_evasion(member, room), "once the residents are upgraded too, a new reader of the member's timeline gets the message")
 
 
 def open_member_of(variable):
     earlier = version(variable)
-    room, member = Room(resident=earlier), earlier("M")
+    room, member = Room("F G", resident=earlier), earlier("M")
     admin, fronts = room.admin, []
     with set_up():
         member.name_as("witness", room.witnesses)
@@ -73,6 +82,8 @@ def open_member_of(variable):
         fronts += [Front(room.links, member, it) for it in room.residents]
         room.let_in(member)
         start = read(member, room, "timeline")["next"]
+        evade_a_ban(room, member)
+        eventually(20, lambda: require(not shows_evasion(member, room), "the earlier version shows the evasion"))
         said = [admin.say(room.id, "regretted"), member.say(room.id), admin.say(room.id)]
         room.await_shown(member, said[-1])
         older = read(member, room, "messages?limit=2")["next"]
@@ -104,12 +115,13 @@ def open_member_of(variable):
     got = [it for it in ids(stored) + ids(rest) if it in said]
     require(sorted(got) == sorted(said) and not rest["limited"], f"a client gets {len(got)} of {len(said)} events, limited: {rest['limited']}")
     require(b"regretted" not in member.ok("the timeline", in_room(room.id, "timeline?limit=50")).body, "a redaction is not obeyed")
+    require(not shows_evasion(member, room), "a message that evades a ban is shown again")
     require(ids(read(member, room, f"messages?limit=3&from={escape(older)}")) == scrolled, "a token for scrolling back gives other events")
 
 
 @must_hold
 def member_of_e11930f4_opens_whole_and_fills_its_gap():
-    """It is upgraded with an open gap that holds a redaction, and before the residents. Its clients' tokens must go on, with each event
+    """It is upgraded with a hidden message and an open gap that holds a redaction, and before the residents. Its clients' tokens must go on, with each event
     once. In the control it has no gap."""
     open_member_of("ROOMSTATE_E11930F4_BIN")
 

@@ -49,6 +49,13 @@ const BACKFILLED: u8 = 16;
 const APPROVALS: [(u8, Approval); 2] = [(32, Approval::Given), (64, Approval::Refused)];
 const WAS_SHOWN: u8 = 128;
 
+impl Entry {
+    /// See [`Row::is_blank`].
+    pub fn is_blank(&self) -> bool {
+        self.event.is_shown && !self.event.pdu.is_whole() && !self.is_redacted
+    }
+}
+
 impl Row {
     /// The row of an event. After a loss, its position may have gone to another.
     pub fn of(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<Option<Self>> {
@@ -177,11 +184,10 @@ pub(super) fn store(
 ) -> io::Result<()> {
     let Entry { event, anchor, is_redacted, is_unmerged, is_repeat, is_backfilled, was_shown } =
         entry;
-    let is_blank = event.is_shown && !event.pdu.is_whole() && !is_redacted;
     let flags = [
         (*is_redacted, REDACTED),
         (*is_unmerged, UNMERGED),
-        (is_blank, BLANK),
+        (entry.is_blank(), BLANK),
         (*is_repeat, REPEAT),
         (*is_backfilled, BACKFILLED),
         (*was_shown, WAS_SHOWN),

@@ -13,6 +13,7 @@ use roomstate_certificate::{At, StatementSignature};
 use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, Lane, now, sleep_until};
 use roomstate_protocol::Random;
+use roomstate_protocol::feed::Course;
 use roomstate_protocol::feed::follower::{Action, Follower, Input};
 use roomstate_protocol::feed::updates::{Base, Message, Messages, Subscription};
 use roomstate_protocol::feed::view::Refusal;
@@ -31,8 +32,6 @@ use crate::witness::Inquiry;
 const BYTES_A_SECOND: u32 = 1 << 20;
 const REST_AFTER_WORK: u32 = 4;
 const SHORTEST_REST: Duration = Duration::from_millis(2);
-/// A member asks for a feed anew when it has refused so many updates in a row, and then twice as many.
-const FIRST_REFUSALS: usize = 1;
 
 /// What has come of a request beside the follower.
 enum Outcome {
@@ -286,17 +285,18 @@ async fn follow(
     feeder: ServerName,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Outcome {
-    let mut most_refusals = FIRST_REFUSALS;
+    let mut refused = 0;
     let (reason, referrals) = loop {
-        let request =
-            member.post(&feeder, "updates", &member.subscription(&feeder)).lane(Lane::Interactive);
+        let subscription = member.subscription(&feeder);
+        let course = Course::new(&subscription, refused);
+        let request = member.post(&feeder, "updates", &subscription).lane(Lane::Interactive);
         let response = request.max_response_bytes(usize::MAX).send().await;
         member.contacts.lock().note_version(&feeder, &response);
         match response {
-            Ok(response) => match read_feed(member, &feeder, response, most_refusals, news).await {
+            Ok(response) => match read_feed(member, &feeder, response, course, news).await {
                 Ok(refusals) => {
                     tracing::debug!(%feeder, refusals, "asking for the feed anew");
-                    most_refusals = FIRST_REFUSALS.max(2 * refusals);
+                    refused = refusals;
                 }
                 Err(Miss(reason)) => break (reason, Vec::new()),
             },
@@ -318,10 +318,10 @@ async fn read_feed(
     member: &Member,
     feeder: &ServerName,
     mut response: roomstate_federation::Response,
-    mut most_refusals: usize,
+    mut course: Course,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<usize, Miss> {
-    let (mut messages, mut refusals, mut fresh_at) = (Messages::default(), 0, now().time);
+    let (mut messages, mut fresh_at) = (Messages::default(), now().time);
     while let Some(bytes) = response.chunk().await? {
         let _ = news.send(Input::Heard(feeder.clone()));
         member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
@@ -332,10 +332,7 @@ async fn read_feed(
                 Message::Update(update) => {
                     let (marked, heads, took) = member.check_move(feeder, *update).await?;
                     rest += took * REST_AFTER_WORK;
-                    match try_to_take(member, feeder, (marked, heads), news).await? {
-                        true => (refusals, most_refusals) = (0, FIRST_REFUSALS),
-                        false => refusals += 1,
-                    }
+                    try_to_take(member, feeder, (marked, heads), &mut course, news).await?;
                 }
                 Message::TooFewWitnesses => member.contacts.lock().lacks_witnesses = true,
                 Message::RestWhenQuiet => member.contacts.lock().is_asked_to_rest = true,
@@ -347,20 +344,21 @@ async fn read_feed(
         if member.view.borrow().recency.age(now().time).complete < TIMERS.feed.member_stale {
             fresh_at = now().time;
         }
-        if refusals >= most_refusals || now().since(fresh_at) >= TIMERS.feed.feed_renewal {
-            return Ok(refusals);
+        if course.is_lost() || now().since(fresh_at) >= TIMERS.feed.feed_renewal {
+            return Ok(course.refusals());
         }
     }
     Err("it has ended".into())
 }
 
-/// Returns whether the member has moved to the update's heads, and tells the follower if so.
+/// Moves the member to the update's heads, and tells the follower, unless the rules refuse that.
 async fn try_to_take(
     member: &Member,
     feeder: &ServerName,
     (marked, heads): (Marked, Heads),
+    course: &mut Course,
     news: &mpsc::UnboundedSender<Input>,
-) -> Result<bool, Miss> {
+) -> Result<(), Miss> {
     member.read_clocks_of(&heads.signatures);
     let _turn = loop {
         match timeout(TIMERS.feed.feed_heartbeat, member.moving.lock()).await {
@@ -369,9 +367,13 @@ async fn try_to_take(
         }
     };
     let events = marked.copies.events.len();
-    let is_new = marked.agreement.question().heads != member.view.borrow().progress.moves.heads();
+    let (ours, theirs) = (
+        member.view.borrow().progress.moves.heads().to_vec(),
+        marked.agreement.question().heads.clone(),
+    );
+    let (is_new, may_rewind) = (theirs != ours, course.may_rewind(&ours));
     let take = move |member: &Inner, database: &mut _, view: &mut _| {
-        Ok((moves::take_move(member, database, view, (&marked, &heads))?, heads))
+        Ok((moves::take_move(member, database, view, (&marked, &heads), may_rewind)?, heads))
     };
     let (taken, heads) = member.write(take).await?;
     tracing::debug!(%feeder, events, ?taken, "an update has been checked");
@@ -386,5 +388,6 @@ async fn try_to_take(
         }
         Err(_) => {}
     }
-    Ok(taken.is_ok())
+    course.note(theirs, taken.is_ok());
+    Ok(())
 }

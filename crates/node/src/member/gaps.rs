@@ -35,6 +35,11 @@ impl Progress {
         self.moves.gaps().iter().any(|it| !self.is_old(it))
     }
 
+    /// Whether it is still fetching events for its timeline, or their content.
+    pub(super) fn has_gap(&self) -> bool {
+        self.moves.lacks_events() || self.new_blanks.is_some()
+    }
+
     /// Whether all that a gap still lacks is dated before the join, as most of a heal's backlog is. Senders choose
     /// their own times, so that is fetched too, but slowly.
     fn is_old(&self, gap: &Gap) -> bool {

@@ -293,7 +293,7 @@ fn end_timeline(
     prune(member, database, extent, 0)?;
     view.progress.ending =
         Some(Ending::Resident(Handover { events, repeats, first, ..handover }.into()));
-    view.progress.moves = Moves::default().into();
+    (view.progress.moves, view.progress.new_blanks) = (Moves::default().into(), None);
     Ok(())
 }
 

@@ -747,7 +747,7 @@ impl Member {
             heard: heard.into_iter().map(|(name, at)| Heard::new(name, at)).collect(),
             read_only: read_only || removed,
             removed,
-            has_gap: view.progress.moves.lacks_events(),
+            has_gap: view.progress.has_gap(),
             unmerged: view.progress.unmerged,
             unconfirmed: view.outbox.len() + view.owed,
             residents,
@@ -771,7 +771,8 @@ impl Member {
                 () = following::follow_whenever_in_the_room(&member) => {}
                 () = gaps::keep_filling(&member) => {}
                 () = pending::keep_settling(&member) => {}
-                () = blanks::keep_fetching(&member) => {}
+                () = blanks::keep_asking_residents(&member) => {}
+                () = blanks::keep_asking_witnesses(&member) => {}
                 () = owed::keep_watch(&member) => {}
                 () = parents::keep_confirming(&member) => {}
                 () = redacted_levels::keep_restoring(&member) => {}

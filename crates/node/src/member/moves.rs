@@ -26,6 +26,7 @@ pub(super) fn take_move(
     database: &mut Database,
     view: &mut View,
     (marked, heads): (&Marked, &Heads),
+    may_rewind: bool,
 ) -> io::Result<Result<Age, Refusal>> {
     if view.progress.ending.is_some() {
         return Ok(Err(Refusal::OtherQuestion));
@@ -37,7 +38,9 @@ pub(super) fn take_move(
     let was_in_step = view.progress.at().events() == view.progress.moves.heads();
     let (count, arrival) = (marked.agreement.count(), Arrival::Move(&heads.certificate));
     let is_rewind = view.progress.moves.would_rewind(&count);
-    let is_as_fresh = knows_their_clocks && recency.may_leave(now.time, age, is_rewind, &TIMERS);
+    let is_as_fresh = knows_their_clocks
+        && (may_rewind || !is_rewind)
+        && recency.may_leave(now.time, age, is_rewind, &TIMERS);
     let rule = |moves: &mut Moves, marks: &mut Marks| moves.take_move(marks, &count, is_as_fresh);
     let mut moved = match apply(member, database, view, (&marked.copies, arrival), rule)? {
         Ok(moved) => moved,

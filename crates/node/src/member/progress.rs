@@ -23,6 +23,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use roomstate_certificate::steps::Draft;
@@ -78,6 +79,9 @@ pub(super) struct Progress {
     /// The earlier heads, the gaps and the pending events. After a removal its heads are beyond those above.
     #[serde(default, with = "shared")]
     pub moves: Arc<Moves>,
+    /// Positions among which are events that came without their content, and that no second resident has been asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_blanks: Option<Range<u64>>,
     pub residents: Vec<ServerName>,
     /// If the witnesses are the room's notaries, their appointments as of the join.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -138,6 +142,7 @@ impl Progress {
             timeline: Extent::new(),
             joined_ms: join.origin_server_ts(),
             moves: Arc::new(Moves::new(At::heads(ids_of(parents)).events().into())),
+            new_blanks: None,
             residents: [sender].into_iter().chain(residents).cloned().collect(),
             notary_appointments: beginning.notary_appointments.clone(),
             ending: None,

@@ -78,7 +78,7 @@ pub(super) fn page(
         events.extend(entry_at(member, database, position)?.map(as_clients_see_it));
     }
     let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-    let has_gap = view.progress.moves.lacks_events();
+    let has_gap = view.progress.has_gap();
     Ok(TimelinePage { events, start, next: Cursor { epoch, position: end }, is_limited, has_gap })
 }
 
@@ -245,7 +245,7 @@ fn revise(
 fn push(
     member: &Inner,
     database: &mut Database,
-    Progress { timeline: extent, discretion, has_erased, has_policy, .. }: &mut Progress,
+    Progress { timeline: extent, discretion, has_erased, has_policy, new_blanks, .. }: &mut Progress,
     (mut entry, marked): (Entry, Marked),
     copies: &Copies,
 ) -> io::Result<()> {
@@ -259,6 +259,9 @@ fn push(
     let key = member.tables.key(entry.event.pdu.id().as_bytes());
     database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
     store(member, database, extent.next, &entry)?;
+    if entry.is_blank() {
+        new_blanks.get_or_insert(extent.next..extent.next).end = extent.next + 1;
+    }
     extent.next += 1;
     Ok(())
 }

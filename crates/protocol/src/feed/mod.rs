@@ -4,6 +4,7 @@
 //! [`follower`] is the member's side. A [`quiet`] room needs none of them.
 
 mod ancestry;
+mod course;
 pub mod feeder;
 pub mod follower;
 pub mod lead;
@@ -18,5 +19,6 @@ pub mod view;
 pub mod wire;
 
 pub use ancestry::AncestorCache;
+pub use course::Course;
 pub use pursuit::{Attempt, Fruit, Pursuit};
 pub use recency::{Hold, Recency};
