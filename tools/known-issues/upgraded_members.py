@@ -2,6 +2,7 @@
 import time
 
 from lib.federation import escape, in_room
+from lib.joins import NotarisedRoom, join_status
 from lib.members import Front, Room
 from lib.operating import Upgraded
 from lib.scenarios import CONTROL, eventually, must_hold, require, run, set_up, within
@@ -132,8 +133,34 @@ def member_of_e31a6fc2_opens_whole_and_fills_its_gap():
     open_member_of("ROOMSTATE_E31A6FC2_BIN")
 
 
+@must_hold
+def member_waits_for_the_upgrade_of_its_notaries_and_fetches_no_history():
+    """A member on default settings joins a room whose residents all run e11930f4, and its user tries to send. It must wait for them,
+    and name them. In the control they are upgraded first."""
+    room = NotarisedRoom(resident=Resident)
+    with set_up():
+        for resident in room.residents if CONTROL else ():
+            upgrade(resident)
+        member = room.newcomer().start()
+        join = member.join(room.id, room.others)
+        require(join.reached("verified") and join.last["basis"] == "witnesses", f"the join: {join}")
+
+    def has_fetched():
+        member.call(in_room(room.id, "send"), {"sender": member.user, "type": "m.room.message", "content": {"body": "hello"}})
+        return join_status(member, room.id)["stage"] == "resident" or not room.standing(member)
+
+    require(not within(5 if CONTROL else 60, has_fetched), "it has fetched the history")
+    warnings = " ".join(room.standing(member).get("warnings", []))
+    require(CONTROL or all(it.name in warnings for it in room.witnesses), f"its status does not name the notaries: {warnings}")
+    for resident in room.residents:
+        upgrade(resident)
+    room.await_calm(member, 60)
+    room.await_shown(room.admin, member.say(room.id, patience=30))
+
+
 run([
     upgraded_member_hides_a_stored_message_that_evades_a_ban,
     member_of_e11930f4_opens_whole_and_fills_its_gap,
     member_of_e31a6fc2_opens_whole_and_fills_its_gap,
+    member_waits_for_the_upgrade_of_its_notaries_and_fetches_no_history,
 ])

@@ -91,8 +91,8 @@ class NotarisedRoom(Room):
     """W1 to W3 are the room's notaries, and its members name no witnesses. A setting makes it count as large."""
 
     @set_up()
-    def __init__(self, others="F"):
-        super().__init__(others)
+    def __init__(self, others="F", **options):
+        super().__init__(others, **options)
         names = [it.name for it in self.witnesses]
         self.id = self.admin.ok("a new room", f"{API}/rooms", {"creator": self.admin.user, "notaries": names}).json["room_id"]
         for server in self.residents[1:]:
