@@ -224,9 +224,7 @@ pub(super) fn require_access(
     room.require_may_witness()?;
     room.present().require_some_access(&asker.name)?;
     let listed = question.events.iter().map(|it| &it.id);
-    // Where its removal lies to its own heads tells a server nothing about later events, and their states stay closed.
-    let states = question.bases.iter().flatten().chain(&question.heads);
-    let named = states.filter(|_| !question.is_about_descent()).chain(listed);
+    let named = question.bases.iter().flatten().chain(&question.heads).chain(listed);
     let mut named = Vec::from_iter(named.filter_map(|id| room.position(id)));
     named.sort_unstable_by(|a, b| b.cmp(a));
     named.dedup();

@@ -108,20 +108,7 @@ impl Inner {
         let Some((last, _)) = last else {
             return Ok(BTreeSet::from_iter(heads).into_iter().collect());
         };
-        match self.tips_of(&heads, &last).await {
-            Err(_) if self.has_passed(&heads, &last).await => {
-                Ok(BTreeSet::from_iter(last).into_iter().collect())
-            }
-            tips => tips,
-        }
-    }
-
-    /// Whether our `heads` are known to lead to all the `last` events, as after a new join that has lost. Witnesses
-    /// then judge nothing at those heads for us.
-    pub(super) async fn has_passed(&self, heads: &[EventId], last: &[EventId]) -> bool {
-        self.ancestors_among(last, heads)
-            .await
-            .is_ok_and(|it| last.iter().all(|id| it.contains(id)))
+        self.tips_of(&heads, &last).await
     }
 
     /// Those of our `heads` and of the `last` events that no other leads to, in the order of their IDs.

@@ -68,7 +68,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         None => None,
     };
     let last_move = match &page {
-        Some(page) => Box::pin(last_move(member, &page.heads)).await,
+        Some(page) => Some(Box::pin(last_move(member, &page.heads)).await),
         None => None,
     };
     // Another of our users may have joined since the witnesses answered.
@@ -86,7 +86,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
         }
         view.progress.ending = Some(Ending::Removed(removed_by));
         view.progress.outdates_state_files = true;
-        let Some(LastPage { heads, state_hash, .. }) = page else {
+        let Some((LastPage { heads, state_hash, .. }, (tips, marked))) = page.zip(last_move) else {
             moves::give_up_all(member, database, view)?;
             return match last_readable.is_empty() {
                 true => Ok(()),
@@ -94,9 +94,6 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
             };
         };
         view.progress.last_readable = Some((heads, state_hash.to_string()));
-        let Some((tips, marked)) = last_move else {
-            return moves::give_up_all(member, database, view);
-        };
         view.progress.gaps_opened += 1;
         moves::change(member, database, view, |moves, marks| moves.move_by_gap(marks, tips))?;
         marked.iter().try_for_each(|it| {
@@ -234,13 +231,11 @@ async fn last_page(member: &Member, mut named: BTreeSet<EventId>) -> Option<Last
 
 /// The member's heads together with the `last` events, and the first page of the way there. The removal may be on a
 /// branch that lacks a ban which the member has seen. In a partition its witnesses may lack that, and all is left to the gap.
-/// Heads that have passed those events need no move.
-async fn last_move(member: &Member, last: &[EventId]) -> Option<(Vec<EventId>, Option<Marked>)> {
+async fn last_move(member: &Member, last: &[EventId]) -> (Vec<EventId>, Option<Marked>) {
     let base = member.view.borrow().progress.moves.heads().to_vec();
     let Ok(tips) = member.tips_of(&base, last).await else {
-        let all = BTreeSet::from_iter([&base, last].concat()).into_iter().collect();
-        return (!member.has_passed(&base, last).await).then_some((all, None));
+        return (BTreeSet::from_iter([&base, last].concat()).into_iter().collect(), None);
     };
     let page = member.page((&base, &tips), None, Attempt { turn: 0, is_appeal: true }).await;
-    Some((tips, page.ok().map(|it| it.0)))
+    (tips, page.ok().map(|it| it.0))
 }
