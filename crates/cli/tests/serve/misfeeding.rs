@@ -27,7 +27,7 @@ struct Stage {
     scene: Scene,
     reader: Reader,
     troll: Player,
-    /// A message from before the member's join, which stays out of its timeline.
+    /// An event from long before the member's join, which stays out of its timeline.
     old: EventId,
     lies: Lies,
     _network: Network,
@@ -39,7 +39,7 @@ impl Stage {
         cast.set_state(POWER_LEVELS, json!({"users": {cast.honest[0].user("admin"): 100}}));
         let scene = Scene::around(cast.honest.remove(0), &cast.room.manifest.room_id);
         scene.set_membership(0, &scene.admin(0), "join");
-        let (troll, old) = (scene.add_player(), scene.say(0));
+        let (troll, old) = (scene.add_player(), cast.room.events.last().unwrap().id());
         let network = Network::new(|_, _| Duration::ZERO).unwrap();
         let member =
             cast.rogues[1..].iter().fold(Node::new(), |node, it| node.with("--witness", &it.name));
@@ -56,7 +56,7 @@ impl Stage {
             lies: Lies::default(),
             _network: network,
         };
-        stage.until_all_hold(old);
+        stage.until_all_hold(stage.scene.say(0));
         stage.cast.join(&stage.member, &[&stage.feeder().name], "verified");
         stage.until_shown(stage.scene.say(0));
         eventually(|| stage.standing()["feeder"] == stage.feeder().name);
