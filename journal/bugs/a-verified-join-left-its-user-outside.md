@@ -19,3 +19,9 @@ and `a_restricted_join_is_offered_to_others_with_its_authoriser_s_signature`.
 
 **Cost.** A new endpoint. A repeated request on a member takes a round trip to the witnesses, and gets 503 while too few answer. If the
 first user joins anew while a second is still in the room, the timeline starts afresh and says `limited`.
+
+## A template from before the first join
+
+Under packet loss, a user was invited, joined, left and was invited again. Its second join was hedged by one on a lagging contact's template, which cited the first invite. Their merge chose the old leave, since the inviter's clock was slow.
+The wait for a template covered only one that cites the join before the leave, and only until a further invite came. It now covers the user's last 16 memberships, until the next join.
+The test is `every_membership_before_a_leave_is_left_behind_until_the_next_join`. The run itself was seen once, and was not repeated. A server that was only a member keeps no such line, and waits for nothing.

@@ -1,45 +1,47 @@
 //! A join or a knock by a user who has just left.
 //!
-//! A contact that lacks the leave takes the user for joined. Its template then lies beside the leave, and has
-//! no authoriser or invite, so the event loses when the two are merged.
+//! A contact that lacks the leave takes the user for joined, or for still invited. Its template then lies beside
+//! the leave, so the event can lose when the two are merged.
 
 use roomstate_event::{EventId, RoomId, ServerName, json};
 use roomstate_federation::{Client, ClientError, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::{TemplateQuery, TemplateResponse};
+use roomstate_room::Membership;
 
 use super::client::ask_for_template;
-use crate::rooms::{Rooms, membership_of};
+use crate::rooms::Rooms;
 use crate::{JobError, LiveRoom, Priority};
 
 const MEMBER: &str = "m.room.member";
+/// How many of a user's memberships are looked at. A contact that lags further is not told from one that is ahead.
+const MAX_MEMBERSHIPS: usize = 16;
 
-/// The membership that a user's own leave has replaced, if our copy of the room ends with that leave.
-#[derive(Clone, Copy, Default)]
-pub struct LeftBehind(Option<EventId>);
+/// The memberships before a user's own leave, if that user has not joined since in our copy of the room.
+#[derive(Clone, Default)]
+pub struct LeftBehind(Vec<EventId>);
 
 impl LeftBehind {
     /// It is nothing in a public room, where the later join wins anyway.
     pub async fn by(user: &str, rooms: &Rooms, room_id: &RoomId) -> Result<Self, JobError> {
-        let Some(room) = rooms.get(room_id) else { return Ok(Self(None)) };
+        let Some(room) = rooms.get(room_id) else { return Ok(Self::default()) };
         let user = user.to_owned();
-        let look = move |room: &mut LiveRoom| {
-            let state = room.present().state_with_own()?;
-            let Some(id) = room.get(state, MEMBER, &user) else { return Ok(None) };
-            let entry = room.held(&id)?;
-            let has_left =
-                entry.sender() == user && membership_of(&entry).as_deref() == Some("leave");
-            if !has_left || room.present().is_public()? {
-                return Ok(None);
-            }
-            Ok(room.position(&id).and_then(|it| room.replaced_at(it)).map(|it| room.id_at(it)))
-        };
-        room.run(Priority::Join, look).await.map(Self)
+        room.run(Priority::Join, move |room| Self::in_room(room, &user)).await
+    }
+
+    fn in_room(room: &mut LiveRoom, user: &str) -> Result<Self, JobError> {
+        let state = room.present().state_with_own()?;
+        let entry = room.get(state, MEMBER, user).and_then(|id| room.position(&id));
+        let line = std::iter::successors(entry, |it| room.replaced_at(*it)).take(MAX_MEMBERSHIPS);
+        let mut line = line.skip_while(|it| room.sender_at(*it) != user);
+        let has_left = line.next().and_then(|it| room.membership_at(it)) == Some(Membership::Leave);
+        let earlier = line.map(|it| room.id_at(it)).collect();
+        Ok(Self(if has_left && !room.present().is_public()? { earlier } else { Vec::new() }))
     }
 
     /// Asks for a template until the leave has reached the resident. It may have lost there, so this ends in any case.
     pub async fn ask_for_template(
-        self,
+        &self,
         client: &Client,
         resident: &ServerName,
         subject: (&str, &RoomId, &str),
@@ -58,15 +60,47 @@ impl LeftBehind {
         }
     }
 
-    fn is_cited_by(self, response: &TemplateResponse) -> bool {
+    fn is_cited_by(&self, response: &TemplateResponse) -> bool {
         #[derive(serde::Deserialize)]
         struct Citing {
             auth_events: Vec<EventId>,
         }
 
-        self.0.is_some_and(|id| {
-            json::from_str(response.event.get())
-                .is_ok_and(|it: Citing| it.auth_events.contains(&id))
-        })
+        !self.0.is_empty()
+            && json::from_str(response.event.get())
+                .is_ok_and(|it: Citing| it.auth_events.iter().any(|id| self.0.contains(id)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rooms::test_room::{ADMIN, append, draft, membership, open};
+
+    const USER: &str = "@user:a.example";
+
+    #[tokio::test]
+    async fn every_membership_before_a_leave_is_left_behind_until_the_next_join() {
+        let (_folder, room, key) = open(&[]);
+        let story = move |room: &mut LiveRoom| {
+            append(room, &key, membership(ADMIN, "join"));
+            append(
+                room,
+                &key,
+                draft(ADMIN, "m.room.join_rules", Some(""), r#"{"join_rule":"invite"}"#),
+            );
+            let mut ids = Vec::new();
+            for (change, left_behind) in
+                [("invite", 0), ("join", 0), ("leave", 2), ("invite", 2), ("join", 0)]
+            {
+                let mut event = membership(USER, change);
+                event.sender = if change == "invite" { ADMIN } else { USER }.into();
+                ids.push(append(room, &key, event));
+                let expected = Vec::from_iter(ids[..left_behind].iter().rev().copied());
+                assert_eq!(LeftBehind::in_room(room, USER)?.0, expected, "{change}");
+            }
+            Ok(())
+        };
+        room.run(Priority::Join, story).await.unwrap();
     }
 }

@@ -124,24 +124,25 @@ impl NewJoin {
                 |it: &_| transactions = Some(joins.members.list_transactions(&join.room_id, it));
             let (contacts, holders) =
                 ((request.via.clone(), spares_witnesses), join.holders.clone());
-            let failed = match newcomer::run(parts, subject, contacts, holders, notaries_from, list)
-                .await?
-            {
-                Ok(passed) => {
-                    let beginning = membership::beginning(&passed.verified, clocks());
-                    break (
-                        self.save_verified(joins, SavedJoin::after_stage_1(passed)).await?,
-                        beginning,
-                    );
-                }
-                Err(failed) if allows_plain && failed.has_plain_contact() => failed,
-                Err(failed) => {
-                    return Err(JoinError::Unverifiable {
-                        user: user.clone(),
-                        outcome: failed.into(),
-                    });
-                }
-            };
+            let failed =
+                match newcomer::run(parts, subject.clone(), contacts, holders, notaries_from, list)
+                    .await?
+                {
+                    Ok(passed) => {
+                        let beginning = membership::beginning(&passed.verified, clocks());
+                        break (
+                            self.save_verified(joins, SavedJoin::after_stage_1(passed)).await?,
+                            beginning,
+                        );
+                    }
+                    Err(failed) if allows_plain && failed.has_plain_contact() => failed,
+                    Err(failed) => {
+                        return Err(JoinError::Unverifiable {
+                            user: user.clone(),
+                            outcome: failed.into(),
+                        });
+                    }
+                };
             let (room_id, needs_proof) = (&join.room_id, failed.has_spared_witnesses);
             let wish =
                 PlainJoin { room_id, user, content: &content, contacts: &request.via, needs_proof };
