@@ -87,7 +87,7 @@ pub(super) async fn missing_events(
     let (earliest, latest) =
         (well_formed(&request.earliest_events), well_formed(&request.latest_events));
     let limit = request.limit.unwrap_or(DEFAULT_MISSING_EVENTS);
-    matrix.hurry_confirmations(&asker.origin);
+    crate::outbox::hurry_confirmations(&matrix, &asker.origin);
     let name = asker.origin.clone();
     let walk = move |room: &mut LiveRoom| {
         // With its ancestors, Synapse would take back events that it has purged.

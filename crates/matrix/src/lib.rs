@@ -66,7 +66,7 @@ pub use self::invites::sending::may_be_passed_over;
 pub use self::invites::standing::{InvitersAhead, has_ended_at, inviters_ahead, is_invite_unfed};
 pub use self::members::change_as_member;
 pub use self::outbox::queue::{Debt, owed_to_followers, prepare_for_withdrawal, undelivered};
-pub use self::outbox::until_sent;
+pub use self::outbox::{hurry_confirmations, until_sent};
 pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
 pub use roomstate_node::MEMBER;

@@ -85,16 +85,6 @@ impl Default for Destination {
     }
 }
 
-impl Matrix {
-    /// Has a follower asked about its events without further [`Patience`], since it lacks one or somebody waits.
-    pub fn hurry_confirmations(&self, name: &ServerName) {
-        if let Some(destination) = self.outbox.destinations.lock().get(name).and_then(Weak::upgrade)
-        {
-            destination.hurry.send_replace(());
-        }
-    }
-}
-
 impl Outbox {
     /// Says that the room has a new event for all its followers.
     pub fn wake_senders(&self, room: &RoomHandle) {
@@ -166,6 +156,13 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerNam
     );
 }
 
+/// Has a follower asked about its events without further [`Patience`], since it lacks one or somebody waits.
+pub fn hurry_confirmations(matrix: &Matrix, name: &ServerName) {
+    if let Some(destination) = matrix.outbox.destinations.lock().get(name).and_then(Weak::upgrade) {
+        destination.hurry.send_replace(());
+    }
+}
+
 /// Waits until a follower has what is queued for it now, so that a request does not overtake that. It
 /// gives up after some seconds.
 pub async fn until_sent(matrix: &Matrix, room: &RoomHandle, name: &ServerName) {
@@ -180,7 +177,7 @@ pub async fn until_sent(matrix: &Matrix, room: &RoomHandle, name: &ServerName) {
                 return;
             }
             matrix.outbox.heard_from(name);
-            matrix.hurry_confirmations(name);
+            hurry_confirmations(matrix, name);
             matrix.outbox.destination(name).awaited.notify_waiters();
             sleep(*pauses.start()).await;
         }

@@ -103,7 +103,7 @@ async fn count_owed_as_member(server: &Server, room_id: &RoomId) -> Result<usize
 
 async fn count_owed(server: &Server, room: &RoomHandle) -> Result<usize, MatrixError> {
     let followers = room.run_admitted(Priority::Live, follower_names).await?;
-    followers.iter().for_each(|it| server.matrix.hurry_confirmations(it));
+    followers.iter().for_each(|it| roomstate_matrix::hurry_confirmations(&server.matrix, it));
     let matrix = server.matrix.clone();
     let taken = room.run_admitted(Priority::Live, move |room| matrix.taken(room)).await?;
     let to_residents =
