@@ -4,7 +4,7 @@
 //! until the oldest page has come, and what the room misses is where to go on after a restart.
 //! Only events that are cited by hash from what we already have are taken.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Instant;
 
 use rand::seq::SliceRandom;
@@ -16,10 +16,12 @@ use roomstate_node::rooms::add_join_contact;
 use roomstate_node::sync::missing_to_ask;
 use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_protocol::Timers;
+use roomstate_room::assumed::Unchecked;
 use roomstate_room::{Answer, Inserted, Position};
 
 use super::Matrix;
 use super::RemoteHistory;
+use super::large_states::{Turn, has_just_read};
 
 /// The longest gap that is filled, in pages of a hundred events.
 const MAX_BRIDGED_PAGES: usize = 5_000;
@@ -125,13 +127,34 @@ impl<'a> Backfill<'a> {
     /// Takes what the room misses from the state at an event. Synapse redacts history that its
     /// visibility hides, power levels and all, but never a state or its auth chain.
     pub async fn take_from_state(&mut self, at: EventId) -> Result<bool, ClientError> {
-        let events = self.history.state(at).await?;
-        let mut ids = Vec::from_iter(events.iter().map(Pdu::id));
-        let keep_missing = move |room: &mut LiveRoom| {
-            ids.retain(|id| room.is_awaited(id) && !room.holds(id));
-            Ok(ids)
+        let room = self.history.room;
+        let pick = async |events: &Unchecked| {
+            let mut ids = Vec::from_iter(events.keys().copied());
+            let keep_missing = move |room: &mut LiveRoom| {
+                ids.retain(|id| room.is_awaited(id) && !room.holds(id));
+                ids.sort_unstable();
+                Ok(ids)
+            };
+            let missing = room.run(Priority::Bulk, keep_missing).await?;
+            let mut seen = HashSet::new();
+            let found = walk(&missing, |id| events.get(id).filter(|_| seen.insert(*id)).cloned());
+            Ok::<_, JobError>((missing, found))
         };
-        self.absorb(&self.history.room.run(Priority::Bulk, keep_missing).await?, events).await
+        let (missing, found) = if self.history.is_source().await? {
+            let mut turn = Turn::take(self.history).await?;
+            // The gap may have been crossed during the wait for that.
+            if room.run(Priority::Bulk, move |room| Ok(room.has_state(&at))).await? {
+                return Ok(false);
+            }
+            turn.look_at(at, pick).await??
+        } else if room.run(Priority::Bulk, |room| Ok(has_just_read(room))).await? {
+            return Ok(false);
+        } else {
+            let mut events = Unchecked::new();
+            self.history.read_state(at, |_| true, &mut events).await?;
+            pick(&events).await?
+        };
+        self.absorb(&missing, found).await
     }
 
     async fn next_page(&mut self) -> Result<bool, ClientError> {
@@ -271,9 +294,14 @@ pub(crate) async fn add_holders(
 /// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.
 pub(crate) fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
     let mut by_id: HashMap<_, _> = events.into_iter().map(|event| (event.id(), event)).collect();
+    walk(seeds, |id| by_id.remove(id))
+}
+
+/// The same for events that `take` gives once each.
+fn walk(seeds: &[EventId], mut take: impl FnMut(&EventId) -> Option<Pdu>) -> Vec<Pdu> {
     let (mut unvisited, mut found) = (seeds.to_vec(), Vec::new());
     while let Some(id) = unvisited.pop() {
-        if let Some(event) = by_id.remove(&id) {
+        if let Some(event) = take(&id) {
             unvisited.extend(event.prev_events().iter().chain(event.auth_events()));
             found.push(event);
         }

@@ -6,10 +6,11 @@ use roomstate_event::{EventId, MAX_INPUT_BYTES, Pdu, ServerName, json};
 use roomstate_federation::{Client, ClientError, Lane, Request, now};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::sync::waiter_known_to;
-use roomstate_node::{LiveRoom, Priority, RoomHandle};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::TemplateQuery;
 use roomstate_protocol::join::plain::PageSizes;
+use roomstate_room::assumed::Unchecked;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
@@ -23,6 +24,9 @@ use super::{Matrix, listing};
 
 /// The events of a state take a third of this, if they are full of escaped letters.
 const MAX_STATE_BYTES: usize = 384 << 20;
+/// The same for a source, of whose events so many bytes are kept in memory. That is over two million members.
+const MAX_SOURCE_STATE_BYTES: usize = u32::MAX as usize;
+const MAX_KEPT_BYTES: usize = 2 << 30;
 /// A list of IDs is read whole.
 const MAX_ID_LIST_BYTES: usize = 128 << 20;
 /// A state with more entries that cannot be parsed is not taken.
@@ -214,28 +218,54 @@ impl RemoteHistory<'_> {
 
     /// What the holder takes for the state before an event, and its auth chain.
     pub async fn state(&self, at: EventId) -> Result<Vec<Pdu>, ClientError> {
-        Ok(self.state_and_unreadable(at).await?.0)
+        let (mut events, mut chain) = (Vec::new(), Vec::new());
+        let take = |field: &str, json: &str| match field {
+            "pdus" => events.extend(self.parse(json)),
+            "auth_chain" => chain.extend(self.parse(json)),
+            _ => {}
+        };
+        read_list(self.state_request(at)?, ("pdus", MAX_STATE_BYTES), take).await?;
+        events.extend(chain);
+        Ok(events)
     }
 
-    /// The same, and the type of each entry that cannot be parsed, if that much can be read.
-    pub(crate) async fn state_and_unreadable(
+    /// Adds those of them to `copies` that are `wanted`, one at a time. A source's state may be far larger than
+    /// another server's. Returns the type of each entry that cannot be parsed, if that much can be read.
+    pub(crate) async fn read_state(
         &self,
         at: EventId,
-    ) -> Result<(Vec<Pdu>, Vec<Option<String>>), ClientError> {
-        let request = get_room_state::v1::Request::new(id(at)?, self.room_id()?);
-        let request = wire::prepare(&self.matrix.client, self.holder, request)?;
-        let (mut events, mut chain, mut unreadable) = (Vec::new(), Vec::new(), Vec::new());
+        is_wanted: impl Fn(&EventId) -> bool,
+        copies: &mut Unchecked,
+    ) -> Result<Vec<Option<String>>, ClientError> {
+        let (mut unreadable, mut kept_bytes) = (Vec::new(), 0);
         let take = |field: &str, json: &str| match (field, self.parse(json)) {
-            ("pdus", Some(event)) => events.push(event),
+            ("pdus" | "auth_chain", Some(event)) if is_wanted(&event.id()) => {
+                let cited = event.prev_events().len() + event.auth_events().len();
+                kept_bytes += size_of::<Pdu>() + event.size_bytes() + cited * size_of::<EventId>();
+                copies.extend((kept_bytes <= MAX_KEPT_BYTES).then(|| (event.id(), event)));
+            }
             ("pdus", None) if unreadable.len() < MAX_UNREADABLE => {
                 unreadable.push(json::from_str(json).ok().map(|it: Typed| it.r#type))
             }
-            ("auth_chain", event) => chain.extend(event),
             _ => {}
         };
-        read_state(request, "pdus", take).await?;
-        events.extend(chain);
-        Ok((events, unreadable))
+        let most = if self.is_source().await? { MAX_SOURCE_STATE_BYTES } else { MAX_STATE_BYTES };
+        read_list(self.state_request(at)?, ("pdus", most), take).await?;
+        match kept_bytes <= MAX_KEPT_BYTES {
+            true => Ok(unreadable),
+            false => Err(ClientError::BadResponse("its state needs over 2 GiB of memory".into())),
+        }
+    }
+
+    /// Whether the room follows the holder across gaps.
+    pub(crate) async fn is_source(&self) -> Result<bool, JobError> {
+        let holder = self.holder.clone();
+        self.room.run(Priority::Bulk, move |room| Ok(room.follows(&holder))).await
+    }
+
+    fn state_request(&self, at: EventId) -> Result<Request, ClientError> {
+        let request = get_room_state::v1::Request::new(id(at)?, self.room_id()?);
+        wire::prepare(&self.matrix.client, self.holder, request)
     }
 
     /// The IDs of the state before an event, and those of its auth chain.
@@ -254,7 +284,7 @@ impl RemoteHistory<'_> {
         let take = |field: &str, json: &str| {
             chain.extend((field == "auth_chain").then(|| self.parse(json)).flatten())
         };
-        read_state(request, "auth_chain", take).await?;
+        read_list(request, ("auth_chain", MAX_STATE_BYTES), take).await?;
         Ok(chain)
     }
 
@@ -290,12 +320,12 @@ impl RemoteHistory<'_> {
 }
 
 /// Reads an answer that may be as large as a state, and must have a certain field.
-async fn read_state(
+async fn read_list(
     request: Request,
-    field: &str,
+    (field, max_bytes): (&str, usize),
     take: impl FnMut(&str, &str),
 ) -> Result<(), ClientError> {
-    let limits = (MAX_STATE_BYTES, Timers::DEFAULT.matrix.matrix_state);
+    let limits = (max_bytes, Timers::DEFAULT.matrix.matrix_state);
     let fields = listing::read(request.lane(Lane::Bulk), limits, take).await?;
     let lack = || ClientError::BadResponse(format!("the answer has no `{field}`"));
     fields.iter().any(|it| it == field).then_some(()).ok_or_else(lack)

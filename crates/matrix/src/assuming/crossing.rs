@@ -15,6 +15,7 @@ use super::own_events::{
     first_missed, known_extremities, stranded, stranded_beside, unknown_settings,
 };
 use crate::RemoteHistory;
+use crate::large_states::Turn;
 use crate::remote_state::{fetch_one, is_passing};
 
 /// Gives a state to those of the source's forward extremities that can be read. The source has had
@@ -25,7 +26,8 @@ pub(super) async fn cross(
     (tips, are_all): (&[EventId], bool),
     (settled, mut unconfirmed): (Position, Vec<Position>),
 ) -> Result<(), ClientError> {
-    let mut copies = Unchecked::new();
+    let mut turn = Turn::take(source).await?;
+    let mut copies = turn.hand_over().await?;
     let lacking = lacking_among(source, tips, &mut copies).await?;
     let Cut { states, dead_ends } = cutter.cut(source, lacking, &mut copies).await?;
     if states.is_empty() {

@@ -46,9 +46,9 @@ impl Cutter {
         tips: Vec<Pdu>,
         copies: &mut Unchecked,
     ) -> Result<Cut, ClientError> {
-        let (began, mut refused) = (Instant::now(), Vec::new());
+        let (mut began, mut refused) = (Instant::now(), Vec::new());
         if self.rests_until.is_none_or(|it| it <= began) {
-            let full = full_cut(source, &tips, copies, &mut refused).await?;
+            let full = full_cut(source, &tips, copies, (&mut refused, &mut began)).await?;
             self.rests_until = Some(Instant::now() + REST_FACTOR * began.elapsed());
             if let Some(cut) = full {
                 return Ok(cut);
@@ -64,22 +64,23 @@ impl Cutter {
     }
 }
 
-/// Gives nothing if that takes too long or too much memory, or leaves one of the `tips` without a state.
+/// Gives nothing if that takes too long or too much memory, or leaves one of the `tips` without a state. The time
+/// counts from when it `began`, or from its first state.
 async fn full_cut(
     source: RemoteHistory<'_>,
     tips: &[Pdu],
     copies: &mut Unchecked,
-    refused: &mut Vec<EventId>,
+    (refused, began): (&mut Vec<EventId>, &mut Instant),
 ) -> Result<Option<Cut>, ClientError> {
     let from = tips.to_vec();
     let walk = move |room: &mut LiveRoom| Ok((room.ascent(&from)?, room.own_state()?.is_some()));
     let (mut ascent, has_user) = source.room.run(Priority::Bulk, walk).await?;
     let limits = &TIMERS.matrix.full_cut;
-    let deadline = Instant::now() + if has_user { *limits.end() } else { *limits.start() };
+    let patience = if has_user { *limits.end() } else { *limits.start() };
     let (mut states, mut entries) = (States::new(), 0);
     let mut by_parents = HashMap::<_, Arc<[EventId]>>::new();
     while let Some(end) = ascent.next() {
-        if Instant::now() > deadline || entries > MAX_ENTRIES {
+        if began.elapsed() > patience || entries > MAX_ENTRIES {
             tracing::warn!(room = source.room.room_id().as_str(), from = %source.holder, "a gap ends in too many places, so some events after it are skipped");
             return Ok(None);
         }
@@ -91,6 +92,10 @@ async fn full_cut(
         };
         match state {
             Ok(state) => {
+                // The first state brings most of the events, and any cut needs one.
+                if states.is_empty() {
+                    *began = Instant::now();
+                }
                 entries += state.len();
                 by_parents.insert(end.parents, state.clone());
                 states.push((end.id, state));

@@ -48,6 +48,10 @@ pub(super) async fn forged_among(
     source: RemoteHistory<'_>,
     events: impl IntoIterator<Item = &Pdu>,
 ) -> Result<BTreeSet<EventId>, ClientError> {
+    let has_present = |room: &mut LiveRoom| Ok(room.own_state()?.is_some());
+    if !source.room.run(Priority::Bulk, has_present).await? {
+        return Ok(BTreeSet::new());
+    }
     let (name, settings) = (source.matrix.name(), &source.matrix.rooms.context().settings);
     let is_named = settings.assume.from.contains(source.holder);
     let offered = events.into_iter().map(|it| (kind_of(it, name), it));

@@ -160,9 +160,13 @@ impl Round<'_> {
             }
             grace = Duration::ZERO;
             self.pull(&self.progress(&tips).await?.0).await;
+            let is_joining = !self.history.room.summary().standing.is_serving();
             let outcome =
                 cross(self.history, self.cutter, (&tips, are_all), (settled, unconfirmed)).await;
-            *self.took += now().since(asked_at);
+            // No member can cause the crossing of a join, which takes longest.
+            if outcome.is_err() || !is_joining {
+                *self.took += now().since(asked_at);
+            }
             outcome?;
             break;
         }

@@ -4,6 +4,7 @@
 use futures::{StreamExt, stream};
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
+use roomstate_node::keys::Unverified;
 use roomstate_node::rooms::idle;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, Source};
 use roomstate_protocol::delivery::Pace;
@@ -113,7 +114,8 @@ fn step(room: &mut LiveRoom) -> Result<Next, JobError> {
     }
 }
 
-/// Asks the sources for the events that are not here. If there are none, it checks the signatures of the copies.
+/// Asks the sources for the events that are not here. If there are none, it checks the signatures of the copies,
+/// and asks for those whose signatures are bad.
 async fn ask(
     matrix: &Matrix,
     room: &RoomHandle,
@@ -134,18 +136,30 @@ async fn ask(
     let is_only_unchecked = missing.is_empty();
     // The keys of parked events are sought anyway.
     missing.retain(|id| !matrix.intake.parked.is_waiting(room.room_id(), id));
+    if is_only_unchecked {
+        let check = |copy: Pdu| async move {
+            room.keys()
+                .verify_seeking(&copy, None)
+                .await
+                .map(|_| copy.clone())
+                .map_err(|it| (copy.id(), it))
+        };
+        let checked = stream::iter(copies).map(check).buffer_unordered(MAX_CHECKED_AT_ONCE);
+        let (mut good, mut spoilt) = (Vec::new(), Vec::new());
+        for outcome in checked.collect::<Vec<_>>().await {
+            match outcome {
+                Ok(copy) => good.push(copy),
+                Err((id, Unverified::Bad(_))) => spoilt.push(id),
+                Err(_) => {}
+            }
+        }
+        missing = spoilt;
+        let from = Source::Fetched(sources.first().map_or(matrix.name(), |it| it.as_str()).into());
+        matrix.intake.submit(from, Priority::Bulk, good).await?;
+    }
     missing.truncate(RemoteHistory::MAX_ASKED);
     for source in sources.iter().filter(|_| !missing.is_empty()) {
         fetch_missing(matrix.clone(), room.clone(), source.clone(), missing.clone()).await;
-    }
-    if is_only_unchecked {
-        let check = |copy: Pdu| async move {
-            room.keys().verify_seeking(&copy, None).await.is_ok().then_some(copy)
-        };
-        let checked = stream::iter(copies).map(check).buffer_unordered(MAX_CHECKED_AT_ONCE);
-        let checked = Vec::from_iter(checked.collect::<Vec<_>>().await.into_iter().flatten());
-        let from = Source::Fetched(sources.first().map_or(matrix.name(), |it| it.as_str()).into());
-        matrix.intake.submit(from, Priority::Bulk, checked).await?;
     }
     Ok(())
 }

@@ -237,6 +237,16 @@ impl Sources {
 }
 
 impl Syncing {
+    /// A roomstate server's copies of a chunk's worth of events, whatever their signatures.
+    pub async fn copies_of(
+        &self,
+        room: &RoomHandle,
+        name: &ServerName,
+        ids: &[EventId],
+    ) -> Result<Vec<Pdu>, ClientError> {
+        Sources::new(self, room, name, Vec::new()).fetch_unchecked(ids).await
+    }
+
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
     pub async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {

@@ -45,7 +45,7 @@ impl LiveRoom {
     }
 
     /// Whether the room follows this server across gaps.
-    pub(crate) fn follows(&self, server: &ServerName) -> bool {
+    pub fn follows(&self, server: &ServerName) -> bool {
         self.context.settings.assume.from.contains(server)
             || self.context.hearings.sources(self.room_id()).servers.contains(server)
     }
