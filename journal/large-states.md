@@ -28,7 +28,7 @@ A resident can change an event's signatures without changing its ID. So only a s
 | The second | 34 s | 1,021 MiB | 0 |
 | A later gap with 80 joins, for both | 9 s | | 0 |
 
-Before the last two changes, the witnesses took 49 and 53 s, and the later gap stayed open for minutes. Each room's file has 350 MB. No real Synapse was tried at that size.
+Before the last two changes, the witnesses took 49 and 53 s, the second needed 1,637 MiB, and the later gap stayed open for 498 s. Each room's file has 350 MB. No real Synapse was tried at that size.
 
 ## Wrong guesses
 

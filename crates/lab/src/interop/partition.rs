@@ -118,8 +118,13 @@ fn export(lab: &Lab, resident: &Resident, room: &str) -> Result<String> {
         let answer: Value = serde_json::from_str(line)?;
         let id = text(&answer, "event_id")?;
         let state: Vec<[String; 3]> = serde_json::from_value(answer["state"].clone())?;
-        let [theirs, _] = state_ids(lab, &resident.key, lab.synapse.name(), room, &id)?;
-        same(&theirs, &state.into_iter().map(|[.., id]| id).collect()).context(id.clone())?;
+        // A slow Synapse may have got a carrier. It tells no state at an event that it has rejected.
+        if database.prepare("SELECT 1 FROM rejections WHERE event_id = ?")?.exists([&id])? {
+            ensure!(answer["status"] == "rejected", "only Synapse rejects {id}");
+        } else {
+            let [theirs, _] = state_ids(lab, &resident.key, lab.synapse.name(), room, &id)?;
+            same(&theirs, &state.into_iter().map(|[.., id]| id).collect()).context(id.clone())?;
+        }
         unanswered.remove(&id);
     }
     ensure!(unanswered.is_empty() && !lines.is_empty(), "no answer for {unanswered:?}");

@@ -11,8 +11,9 @@ use roomstate_protocol::sources::{
 use roomstate_room::Position;
 
 use crate::RemoteHistory;
+use crate::outbox::send_transaction;
 use crate::remote_state::is_passing;
-use crate::roster::roster;
+use crate::roster::{Roster, roster};
 
 /// Some forward extremities, and whether those are all.
 pub(super) type Tips = (Vec<EventId>, bool);
@@ -25,8 +26,9 @@ pub fn choose_sources(room: &mut LiveRoom) -> Result<Sources, JobError> {
     let (mut ranked, mut leadership) = (Vec::new(), Leadership::Founder(&founder));
     if settings.assume.administrators && !names_notaries && has_present(room)? {
         for server in administrators(room)? {
+            let Roster { followers, mistaken, .. } = roster(room)?;
             ranked.push(Administrator {
-                speaks_only_matrix: roster(room)?.followers.contains_key(&server),
+                speaks_only_matrix: followers.contains_key(&server) && !mistaken.contains(&server),
                 is_absent: room.lasting_slot::<Absences>().is_absent(&server, now().time),
                 server,
             });
@@ -71,12 +73,18 @@ pub(super) async fn first_extremities(
     if !settings.assume.administrators || settings.is_replica(holder) {
         return extremities(source, users).await;
     }
-    // A member makes templates too, but crosses no gap.
-    let may_be_member = !users.is_empty() && !matrix.is_follower(room, holder);
-    let holding = if may_be_member { Some(extremities(source, &[]).await) } else { None };
-    let answer = match holding {
-        Some(Err(error)) if denies_holding(&error) => Err(error),
-        _ => extremities(source, users).await,
+    // A member makes templates too, but crosses no gap. It may have been taken for a Matrix server, and one of
+    // those may answer an unknown path as a member does.
+    let holding = extremities(source, &[]).await;
+    let runs_roomstate = match &holding {
+        Err(error) if denies_holding(error) => {
+            send_transaction(matrix, holder, Vec::new()).await.is_ok_and(|it| it.roomstate)
+        }
+        other => other.is_ok(),
+    };
+    let answer = match users.is_empty() || runs_roomstate && holding.is_err() {
+        true => holding,
+        false => extremities(source, users).await,
     };
     let contact = match &answer {
         Ok((tips, _)) if tips.is_empty() => Contact::HasNoCopy,
@@ -87,6 +95,7 @@ pub(super) async fn first_extremities(
     let server = ServerName::clone(holder);
     let note = move |room: &mut LiveRoom| {
         room.lasting_slot::<Absences>().note(&server, contact, now().time);
+        roster(room)?.mistaken.extend(runs_roomstate.then_some(server));
         Ok(())
     };
     room.run(Priority::Bulk, note).await?;
