@@ -77,12 +77,16 @@ def gaps_that_open_and_close_lose_nothing():
         await_state(server, room, home.tell(room))
     said, stretches, is_over, ada.filter = [], [[]], [], {"room": {"timeline": {"limit": 100}}}
 
-    def talk():
-        if (reply := ada.try_to_say(room)).status == 200:
-            said.append(reply.json["event_id"])
+    def sync():
         timeline = ada.sync()["join"].get(room, {}).get("timeline", {})
         ids = [it["event_id"] for it in timeline.get("events", [])]
         stretches.append(ids) if timeline.get("limited") else stretches[-1].extend(ids)
+        return ids
+
+    def talk():
+        if (reply := ada.try_to_say(room)).status == 200:
+            said.append(reply.json["event_id"])
+        sync()
         return is_over
     talking = Background(within, 200, talk)
     for turn in range(3):
@@ -92,7 +96,8 @@ def gaps_that_open_and_close_lose_nothing():
         other.push(server, line)
         await_basis(server, room, last, "resolved")
     is_over.append(True), talking.result(), [await_event(home, it) for it in said]
-    ada.await_event(room, home.tell(room))
+    last = home.tell(room)
+    require(within(30, lambda: last in sync()), "/sync does not give the newest event")
     shown = [it["event_id"] for it in ada.timelines[room]]
     require(said and set(said) <= set(shown), f"/sync has missed {len(set(said) - set(shown))} of {len(said)} messages")
     require(all(len(it) == len(set(it)) for it in stretches), "/sync has repeated an event without `limited`")
