@@ -11,7 +11,7 @@ from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up, 
 
 MEMBER = "m.room.member"
 KEPT_BY_REDACTION |= {"m.room.create": ["room_version"], "m.room.join_rules": ["join_rule"]}
-MEMBERS = 100 if CONTROL else int(os.environ.get("MEMBERS", 25_000))
+MEMBERS = 100 if CONTROL else int(os.environ.get("MEMBERS", "25000"))
 LEAST_BYTES = 0 if CONTROL else 400 << 20
 
 
