@@ -1,12 +1,13 @@
-"""What one ordinary event makes the members ask their witnesses."""
+"""What members and other askers cost a witness."""
 import collections
 import re
 import time
 
-from lib.federation import start_all
+from lib.federation import ACCOMPLICE, Server, start_all
 from lib.hostile import Hostile, event_id
+from lib.marks import ask, question_about
 from lib.members import Room
-from lib.scenarios import CONTROL, must_hold, require, run, set_up
+from lib.scenarios import CONTROL, Background, must_hold, require, run, set_up
 
 MEMBERS = 12
 ROUTES = "marks|marked|events|records|redaction|place|joined|sent|chunks"
@@ -77,4 +78,33 @@ def witnesses_are_not_asked_by_every_member_about_one_event():
     return costs
 
 
-run(light=[witnesses_are_not_asked_by_every_member_about_one_event], seconds=240)
+@must_hold
+def costly_questions_of_one_server_let_a_join_pass():
+    """In a room with large power levels that have often changed, a banned server asks eight times at once for the marks of 512 of
+    its messages. A Matrix server that then joins is in long before the last question has ended. In the control the server asks nothing."""
+    with set_up():
+        server, asker, joiner = Server("A").start(), Hostile(), Hostile(ACCOMPLICE)
+        room = server.create()
+        join, auth = asker.become_member(server, room)
+        messages = [asker.message(room, [join], auth)]
+        for _ in range(511):
+            messages.append(asker.message(room, [event_id(messages[-1])], auth))
+        require(asker.push(server, messages), "an honest message is refused")
+        users = {f"@{number}:a.test": 1 for number in range(3700)}
+        for number in range(70):
+            levels = server.send(room, "m.room.power_levels", {"users": users, "events_default": 1, "kick": number}, state_key="")
+        server.set_membership(room, asker.user, "ban")
+        question = question_about(server, room, [levels], events=map(event_id, messages))
+        require(ask(asker, server, room, question).status == 200, "one such question is not answered")
+    askings = [Background(ask, asker, server, room, question) for _ in range(0 if CONTROL else 8)]
+    time.sleep(0.3)
+    began = time.monotonic()
+    joiner.become_member(server, room)
+    took = time.monotonic() - began
+    statuses = [it.result().status for it in askings]
+    lasted = time.monotonic() - began
+    require(CONTROL or took < lasted / 2 or took < 1, f"the join takes {took:.1f} s of the {lasted:.1f} s of the questions")
+    return f"{took:.1f} s of {lasted:.1f} s, {statuses}"
+
+
+run(light=[witnesses_are_not_asked_by_every_member_about_one_event], busy=[costly_questions_of_one_server_let_a_join_pass], seconds=240)
