@@ -42,6 +42,11 @@ impl Roster {
         self.witnesses.get(name).is_some_and(|it| it.was_slow || it.open.iter().any(is_late))
     }
 
+    /// Whether it is slow, and has a question already.
+    pub fn is_busy(&self, now: Time, name: &ServerName) -> bool {
+        self.is_slow(now, name) && self.witnesses.get(name).is_some_and(|it| !it.open.is_empty())
+    }
+
     /// One that has failed rests, and then gets one question at a time.
     pub fn may_ask(&self, now: Time, name: &ServerName) -> bool {
         self.witnesses.get(name).is_none_or(|it| {

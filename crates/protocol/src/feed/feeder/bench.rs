@@ -46,6 +46,8 @@ pub struct Bench {
     pub heads: BTreeMap<u64, u32>,
     queue: BTreeMap<(Time, usize), Due>,
     queued: usize,
+    /// The questions to witnesses that are down, by the place of their failures in the queue.
+    failing: BTreeMap<(Time, usize), (ServerName, Question)>,
     word: Word,
 }
 
@@ -105,6 +107,7 @@ impl Bench {
             heads: BTreeMap::new(),
             queue: BTreeMap::new(),
             queued: 0,
+            failing: BTreeMap::new(),
             word: Word::Attestation(attestation.sign(Freshness::UNKNOWN, &key)),
         };
         bench.after(10, Due::Traffic);
@@ -155,6 +158,26 @@ impl Bench {
                     self.lead.handle(self.now, lead::Input::Timeout);
                     self.feeder.handle(self.now, Input::Timeout);
                 }
+            }
+        }
+    }
+
+    /// The witnesses that are down come back, and answer the questions that wait for them.
+    pub fn revive(&mut self) {
+        self.down.clear();
+        for (key, (name, question)) in std::mem::take(&mut self.failing) {
+            let signed = self.answer(&name, &question);
+            match self.queue.remove(&key) {
+                Some(Due::Lead(lead::Input::Answer(round, ..))) => {
+                    self.after(0, Due::Lead(lead::Input::Answer(round, name, Some(signed))));
+                }
+                Some(Due::Feeder(Input::Answered(kept, ..))) => {
+                    self.after(
+                        0,
+                        Due::Feeder(Input::Answered(kept, name, Some(self.heard(signed)))),
+                    );
+                }
+                _ => {}
             }
         }
     }
@@ -276,7 +299,11 @@ impl Bench {
     fn ask(&mut self, name: &ServerName, question: &Question) -> (u64, Option<Arc<SignedAnswer>>) {
         self.questions.push(name.clone());
         match () {
-            () if self.down.contains(&name.as_str()) => (3000, None),
+            () if self.down.contains(&name.as_str()) => {
+                let key = (self.now + Duration::from_millis(3000), self.queued + 1);
+                self.failing.insert(key, (name.clone(), question.clone()));
+                (3000, None)
+            }
             () if self.far.contains(&name.as_str()) => {
                 (4 * self.delay_ms, Some(self.answer(name, question)))
             }

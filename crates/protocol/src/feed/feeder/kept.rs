@@ -6,7 +6,8 @@ use std::sync::Arc;
 use roomstate_certificate::marks::{Answer, Level, Mark, Question, SignedAnswer, Word};
 use roomstate_event::{EventId, ServerName};
 
-use super::{Checked, Heard, KeptId, Subscriber};
+use super::{Action, Checked, Heard, KeptId, Subscriber};
+use crate::feed::roster::Roster;
 use crate::feed::updates::{Round, RoundId};
 use crate::feed::view::Count;
 use crate::{Time, Timers};
@@ -102,6 +103,13 @@ impl<C> Kept<C> {
         }
     }
 
+    /// Whether the whole move from these heads has fitted in this question, so that a round can afford it.
+    pub fn is_short_from(&self, heads: &Vec<EventId>) -> bool {
+        let Check::Done(Checked { question, own, .. }) = &self.check else { return false };
+        let mut bases = question.bases.iter().zip(&own.answer.levels);
+        bases.any(|(base, it)| base == heads && it.level == Level::Whole)
+    }
+
     /// Whether the source looks after this witness.
     pub fn is_led(&self, name: &ServerName) -> bool {
         matches!(&self.origin, Origin::Source(_, round) if round.witnesses.contains(name))
@@ -118,7 +126,7 @@ impl<C> Kept<C> {
     }
 
     /// Those of a member's witnesses that the feeder has yet to ask itself. A new member does not wait for a round for all.
-    pub fn left_to_feeder<'a>(&self, member: &'a Subscriber, is_new: bool) -> Vec<&'a ServerName> {
+    fn left_to_feeder<'a>(&self, member: &'a Subscriber, is_new: bool) -> Vec<&'a ServerName> {
         let is_due = match &self.origin {
             Origin::Source(_, round) => round.is_for_all || is_new,
             Origin::Feeder(_) => true,
@@ -134,8 +142,24 @@ impl<C> Kept<C> {
         if left.is_empty() || is_enough() { Vec::new() } else { left }
     }
 
-    pub fn begin_question(&mut self, now: Time, name: &ServerName) {
-        self.asked.insert(name.clone(), Some(now));
+    /// Asks them. Outside a round for all, a slow one gets one question at a time: members change feeders when
+    /// witnesses are overloaded, and must not add to that.
+    pub fn ask_left_out(
+        &mut self,
+        now: Time,
+        (member, is_new): (&Subscriber, bool),
+        roster: &mut Roster,
+    ) -> Vec<Action<C>> {
+        let Some(question) = self.question().cloned() else { return Vec::new() };
+        let mut names = self.left_to_feeder(member, is_new);
+        let is_for_all = matches!(&self.origin, Origin::Source(_, round) if round.is_for_all);
+        names.retain(|it| roster.may_ask(now, it) && (is_for_all || !roster.is_busy(now, it)));
+        let ask = |name: &ServerName| {
+            roster.note_question(now, name);
+            self.asked.insert(name.clone(), Some(now));
+            Action::Ask(self.id, name.clone(), question.clone())
+        };
+        names.into_iter().map(ask).collect()
     }
 
     /// Returns when it was put.

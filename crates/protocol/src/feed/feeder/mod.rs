@@ -162,7 +162,8 @@ struct Member {
     next: KeptId,
     /// The round whose update is being packed, and the heads that it moves the member to.
     sending: Option<(KeptId, Option<Vec<EventId>>)>,
-    /// When its heads were last known to be those of a round. Only such are wished for: any others may be costly.
+    /// When its heads were last known to be those of a round, or near them. Only such are wished for: any others
+    /// may be costly.
     current_at: Option<Time>,
     /// When a round last had its heads as a base, or the feeder last asked for it.
     offered_at: Option<Time>,
@@ -451,22 +452,14 @@ impl<C: Clone> Feeder<C> {
             if !is_for_present && !is_on_way {
                 continue;
             }
-            if let Some(question) = kept.question().cloned() {
-                for name in kept.left_to_feeder(&member.subscriber, is_new) {
-                    if self.roster.may_ask(now, name) {
-                        self.roster.note_question(now, name);
-                        kept.begin_question(now, name);
-                        self.actions.push_back(Action::Ask(
-                            kept.id,
-                            name.clone(),
-                            question.clone(),
-                        ));
-                    }
-                }
-            }
+            let asked = kept.ask_left_out(now, (&member.subscriber, is_new), &mut self.roster);
+            self.actions.extend(asked);
             let mut is_hopeless = kept.is_overdue;
             if is_for_present && member.sending.is_none() {
                 member.offered_at = member.offered_at.max(Some(kept.began));
+                if kept.source_id().is_none() && kept.is_short_from(member.heads()) {
+                    member.current_at = member.current_at.max(Some(kept.began));
+                }
                 let is_awaited = |name: &ServerName| !self.witnesses[name].is_silent;
                 let may_show = member
                     .shown_at

@@ -106,6 +106,20 @@ fn a_member_that_is_short_of_witnesses_gets_nothing_until_they_are_back_and_hold
 }
 
 #[test]
+fn a_witness_that_has_got_its_backlog_answers_for_the_newest_heads_without_a_rest() {
+    for silent_ms in (4000..20_000).step_by(700) {
+        let mut bench = Bench::new(10);
+        bench.down = vec!["a"];
+        bench.subscribe(1, 1, &["a", "b"], 2);
+        bench.run_ms(silent_ms);
+        bench.revive();
+        bench.run(2);
+        bench.run(1);
+        assert_eq!(bench.moves_of(1).len(), 5, "after {silent_ms} ms");
+    }
+}
+
+#[test]
 fn witnesses_that_have_become_slow_at_different_times_answer_the_same_rounds() {
     for delay_ms in [700, 1500] {
         let mut bench = Bench::new(10);
@@ -196,6 +210,21 @@ fn a_member_of_a_quiet_room_gets_fresh_words_from_the_rounds_alone() {
         bench.run_ms(bench.delay_ms + 5);
         assert!(!bench.moves_of(id).is_empty(), "member {id}");
     }
+}
+
+#[test]
+fn members_that_keep_coming_add_few_questions_at_a_witness_that_is_overloaded() {
+    let mut bench = Bench::new(200);
+    bench.delay_ms = 2500;
+    let mut questions = 0;
+    for id in 0..200 {
+        bench.subscribe(id, 1, &["a", "b"], 2);
+        bench.run_ms(100);
+        questions += bench.questions_to("a");
+    }
+    assert!(questions < 200 / 2, "{questions}");
+    bench.run(10);
+    assert!((0..200).all(|id| !bench.moves_of(id).is_empty()));
 }
 
 #[test]
