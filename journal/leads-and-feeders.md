@@ -50,7 +50,15 @@ A witness does not keep judgements, so equal pages from different feeders are ju
 **One asker's long jobs get a quarter of the room's time.** In a room with 70 large power levels, eight questions of a banned server held a Matrix join for 5.7 s, since marks go ahead of its transfers. It now takes 0.3 s, and seven
 of the questions get 429. The judge also reads earlier power levels only for messages that the present ones limit, so an honest round in such a room does not read them.
 
-## Not settled
+## When witnesses are overloaded
 
-One storm on a starved machine delivered nothing until its traffic had ended, and three of four questions were given up. Sends and joins were held up too, and the cause is not known.
-A question does not shrink when witnesses are slow, and the asker's patience does not grow.
+One storm on a starved machine delivered nothing until its traffic had ended, and three of four questions were given up. Sends and joins were held up too, so its cause is not proven.
+But no member could move once answers took more than 3 s, for these reasons.
+
+- **A question was dropped after 3 s,** with the witness's work, and with the connection. A witness that has lately failed now gets 10 s, and its late answer is used. For the pace it still counts as failed after 3 s, so it gets a question every 3 to 4 s.
+- **Failed witnesses rested by their own clocks,** and so answered different rounds. A lead now asks them together.
+- **A member was wished for only in some rounds,** and a slow witness gets only some. One that needs such a witness is now wished for in all.
+- **A stale member subscribes anew every ten seconds,** and lost the rounds that it was waiting for. It now takes them up again, and a feeder keeps those that go to slow witnesses for 10 s.
+
+With these, members in the bench go on moving with answers that take 8 s. The changes were not measured one by one, or in a storm. A question does not shrink when witnesses are slow,
+and a witness that lacks the heads for more than 3 s answers nothing, as before.

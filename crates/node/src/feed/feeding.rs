@@ -105,7 +105,7 @@ impl Feeds {
     }
 }
 
-/// Starts the task, which ends with its last feed, so that the room can be unloaded.
+/// Starts the task, which ends with its last feed and question, so that the room can be unloaded.
 fn start(feeds: Feeds, room: &RoomHandle) -> Handle {
     let (places, payers) = (feeds.rooms.context().settings.limits.members, Payers::default());
     let feeding = Feeding {
@@ -136,7 +136,7 @@ impl Feeding {
                 self.take(emitted);
             }
             self.act();
-            if self.outlets.is_empty() {
+            if self.outlets.is_empty() && self.work.is_empty() {
                 let _feeders = self.feeds.feeders.lock();
                 if applications.is_empty() {
                     return applications.close();

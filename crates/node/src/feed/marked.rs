@@ -176,6 +176,8 @@ impl Inquiry {
         let mut asking =
             FuturesUnordered::from_iter(unasked.by_ref().take(self.threshold).map(ask));
         let mut hedge_at = Some(now().time + TIMERS.feed.feed_hedge);
+        // Answers that come later are there when the member asks again.
+        let ends_at = now().time + TIMERS.feed.feed_hedge + TIMERS.feed.feed_trial;
         loop {
             if let Some(agreeing) = choose_answers(&checked.own, answers.iter(), self.threshold) {
                 let strip = |it: Arc<SignedAnswer>| {
@@ -191,6 +193,7 @@ impl Inquiry {
                     Some(answer) => answers.extend(answer),
                     None => break,
                 },
+                () = sleep_until(Some(ends_at)) => break,
                 () = sleep_until(hedge_at) => {
                     hedge_at = None;
                     asking.extend(unasked.by_ref().map(ask));

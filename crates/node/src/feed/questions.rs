@@ -64,7 +64,11 @@ impl Feeds {
         witness: &ServerName,
         question: &Question,
     ) -> Result<SignedAnswer, ClientError> {
-        let timeout = Timers::DEFAULT.feed.feed_trial;
+        // The first timeout also replaces a connection whose path is dead.
+        let timeout = match self.failed_witnesses.contains(witness) {
+            true => Timers::DEFAULT.feed.feed_late,
+            false => Timers::DEFAULT.feed.feed_trial,
+        };
         let endpoint = format!("marks?{}", marks::HAS_HEADS);
         let path = crate::room_path(room.room_id(), &endpoint);
         let signed = self.witnesses.ask_marks(witness, path, question, timeout).await?;

@@ -26,9 +26,9 @@ impl Roster {
         Self { timers, witnesses: BTreeMap::new() }
     }
 
-    /// Forgets the witnesses that nobody wants any more.
+    /// Forgets the witnesses that nobody wants any more, unless a question to them is open: their members may be back at once.
     pub fn retain(&mut self, is_wanted: impl Fn(&ServerName) -> bool) {
-        self.witnesses.retain(|name, _| is_wanted(name));
+        self.witnesses.retain(|name, it| is_wanted(name) || !it.open.is_empty());
     }
 
     /// Whether its last question has failed.
@@ -54,6 +54,25 @@ impl Roster {
         })
     }
 
+    /// The same without the rest.
+    pub fn may_ask_early(&self, name: &ServerName) -> bool {
+        self.witnesses.get(name).is_none_or(|it| it.backoff.failures() == 0 || it.open.is_empty())
+    }
+
+    /// Counts each question as failed that has been open for `feed_trial`. Its answer may still come, and is used.
+    pub fn expire(&mut self, now: Time, random: &mut Random) {
+        for witness in self.witnesses.values_mut() {
+            while witness
+                .open
+                .first()
+                .is_some_and(|at| now.since(*at) >= self.timers.feed.feed_trial)
+            {
+                witness.rests_until = witness.open.remove(0) + witness.backoff.fail(random);
+                witness.was_slow = true;
+            }
+        }
+    }
+
     pub fn note_question(&mut self, now: Time, name: &ServerName) {
         let untried = || Witness {
             open: Vec::new(),
@@ -74,9 +93,8 @@ impl Roster {
     ) -> bool {
         let was_away = self.has_failed(name) || self.is_slow(now, name);
         let Some(witness) = self.witnesses.get_mut(name) else { return false };
-        if let Some(index) = witness.open.iter().position(|at| *at == asked_at) {
-            witness.open.remove(index);
-        }
+        let Some(index) = witness.open.iter().position(|at| *at == asked_at) else { return false };
+        witness.open.remove(index);
         let took = now.since(asked_at);
         witness.was_slow = took >= self.timers.feed.feed_hedge;
         if has_answered {

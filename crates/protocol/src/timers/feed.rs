@@ -21,6 +21,8 @@ timers! {
     feed_idle_round: Duration = millis(2500),
     /// A feeder keeps a round for this long, for answers that are late and for members that are behind.
     feed_kept: Duration = secs(4),
+    /// A witness that has lately failed gets this long for an answer. It may be overloaded, and its work would be wasted.
+    feed_late: Duration = secs(10),
     /// A long move and the answers to its pages are kept for this long, since all members ask for the same after a heal.
     feed_page: Duration = secs(60),
     /// A feeder may ask by itself for a member that no round has offered a move for this long.

@@ -26,6 +26,8 @@ pub struct Bench {
     pub traffic: Option<lead::Input>,
     /// The time that a witness takes, and four times that for a far one. One that is down fails after 3 s.
     pub delay_ms: u64,
+    /// If set, each witness works on one question at a time, for `delay_ms`, and these say until when.
+    pub busy_until: Option<BTreeMap<ServerName, Time>>,
     pub far: Vec<&'static str>,
     pub down: Vec<&'static str>,
     /// These call all heads outdated.
@@ -92,6 +94,7 @@ impl Bench {
             newest: 1,
             traffic: Some(lead::Input::NewEvents),
             delay_ms: 50,
+            busy_until: None,
             far: Vec::new(),
             down: Vec::new(),
             gloomy: Vec::new(),
@@ -298,6 +301,14 @@ impl Bench {
 
     fn ask(&mut self, name: &ServerName, question: &Question) -> (u64, Option<Arc<SignedAnswer>>) {
         self.questions.push(name.clone());
+        if let Some(busy_until) = &mut self.busy_until {
+            let until = busy_until.entry(name.clone()).or_insert(self.now);
+            *until = self.now.max(*until) + Duration::from_millis(self.delay_ms);
+            let took = until.since(self.now).min(Timers::DEFAULT.feed.feed_late);
+            let answer =
+                (took < Timers::DEFAULT.feed.feed_late).then(|| self.answer(name, question));
+            return (took.as_millis() as u64, answer);
+        }
         match () {
             () if self.down.contains(&name.as_str()) => {
                 let key = (self.now + Duration::from_millis(3000), self.queued + 1);

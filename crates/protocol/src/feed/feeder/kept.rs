@@ -103,6 +103,19 @@ impl<C> Kept<C> {
         }
     }
 
+    /// Whether it is of no further use. Slow witnesses get only rounds for all and the feeder's own questions.
+    pub fn has_expired(&self, now: Time, timers: &Timers) -> bool {
+        let goes_to_slow = !matches!(&self.origin, Origin::Source(_, round) if !round.is_for_all);
+        let lasts = if goes_to_slow { timers.feed.feed_late } else { timers.feed.feed_kept };
+        now.since(self.began) >= lasts && !self.is_being_checked()
+    }
+
+    /// Whether too few of a member's witnesses have answered for it to have been sent this move.
+    pub fn lacks_answers_for(&self, member: &Subscriber) -> bool {
+        member.witnesses.iter().filter(|it| self.answers.contains_key(*it)).count()
+            < member.threshold
+    }
+
     /// Whether the whole move from these heads has fitted in this question, so that a round can afford it.
     pub fn is_short_from(&self, heads: &Vec<EventId>) -> bool {
         let Check::Done(Checked { question, own, .. }) = &self.check else { return false };
@@ -148,9 +161,16 @@ impl<C> Kept<C> {
         &mut self,
         now: Time,
         (member, is_new): (&Subscriber, bool),
-        roster: &mut Roster,
+        (roster, timers): (&mut Roster, &Timers),
     ) -> Vec<Action<C>> {
         let Some(question) = self.question().cloned() else { return Vec::new() };
+        // A witness that is free again joins a question that others have, and begins no old one.
+        let is_begun = self.source_id().is_some() || !self.asked.is_empty();
+        if now.since(self.began)
+            >= if is_begun { timers.feed.feed_kept } else { timers.feed.feed_round }
+        {
+            return Vec::new();
+        }
         let mut names = self.left_to_feeder(member, is_new);
         let is_for_all = matches!(&self.origin, Origin::Source(_, round) if round.is_for_all);
         names.retain(|it| roster.may_ask(now, it) && (is_for_all || !roster.is_busy(now, it)));

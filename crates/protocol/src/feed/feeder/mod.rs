@@ -220,16 +220,8 @@ impl<C: Clone> Feeder<C> {
             }
             Input::Answered(id, name, heard) => {
                 let index = self.index_of(id);
-                match index.and_then(|it| self.kept[it].end_question(&name)) {
-                    Some(at) => {
-                        _ = self.roster.note_outcome(
-                            now,
-                            (&name, at),
-                            heard.is_some(),
-                            &mut self.random,
-                        )
-                    }
-                    None => self.roster.retain(|it| *it != name),
+                if let Some(at) = index.and_then(|it| self.kept[it].end_question(&name)) {
+                    self.roster.note_outcome(now, (&name, at), heard.is_some(), &mut self.random);
                 }
                 heard.into_iter().for_each(|it| self.hear(now, index, it));
             }
@@ -295,7 +287,11 @@ impl<C: Clone> Feeder<C> {
         // When a lead fails, all its members change feeders together. Most of them must wait for a wish.
         let waits =
             is_current && self.random.random_range(0..self.residents.max(1)) >= ASKERS_A_SECOND;
-        let next = running.map_or(self.next_kept, |it| it.id);
+        // A stale member subscribes anew, and must not lose the answers that it has long waited for.
+        let unanswered =
+            self.kept.iter().find(|it| it.is_for(heads) && it.lacks_answers_for(&subscriber));
+        let next =
+            running.into_iter().chain(unanswered).map(|it| it.id).min().unwrap_or(self.next_kept);
         let offered_at = (running.is_some() || waits).then_some(now);
         let member = Member {
             subscriber,
@@ -351,7 +347,8 @@ impl<C: Clone> Feeder<C> {
     /// Does all that the inputs have made due.
     fn review(&mut self, now: Time) {
         let timers = self.timers.clone();
-        self.kept.retain(|it| now.since(it.began) < timers.feed.feed_kept || it.is_being_checked());
+        self.kept.retain(|it| !it.has_expired(now, &timers));
+        self.roster.expire(now, &mut self.random);
         for kept in
             self.kept.iter_mut().filter(|it| it.hedge_at(&timers).is_some_and(|at| at <= now))
         {
@@ -426,7 +423,7 @@ impl<C: Clone> Feeder<C> {
             self.kept.iter().rfind(|it| it.source_id().is_some()).is_some_and(|it| it.is_led(name))
         };
         let may_answer = |name: &&ServerName| {
-            now.since(self.witnesses[*name].heard_at) < self.timers.feed.feed_kept
+            now.since(self.witnesses[*name].heard_at) < self.timers.feed.feed_late
                 || !is_led(name) && self.roster.may_ask(now, name)
         };
         member.subscriber.witnesses.iter().filter(may_answer).count() >= member.subscriber.threshold
@@ -446,15 +443,22 @@ impl<C: Clone> Feeder<C> {
             (next, heads) = (KeptId(sent.0 + 1), to.clone());
         }
         let is_new = !member.has_moved && now.since(member.subscribed_at) < timers.feed_round;
+        // Nobody can tell which round a slow witness will answer, so such a member is wished for in all.
+        let prompt = member.subscriber.witnesses.iter().filter(|it| !self.witnesses[*it].is_silent);
+        let needs_slow = prompt.count() < member.subscriber.threshold;
         let (mut is_led, mut awaits_own) = (member.has_moved || member.sending.is_some(), false);
         for kept in self.kept.iter_mut().filter(|it| it.id >= next && !it.has_failed()) {
             let (is_for_present, is_on_way) = (kept.is_for(member.heads()), kept.is_for(&heads));
             if !is_for_present && !is_on_way {
                 continue;
             }
-            let asked = kept.ask_left_out(now, (&member.subscriber, is_new), &mut self.roster);
+            let asked = kept.ask_left_out(
+                now,
+                (&member.subscriber, is_new),
+                (&mut self.roster, &self.timers),
+            );
             self.actions.extend(asked);
-            let mut is_hopeless = kept.is_overdue;
+            let mut is_hopeless = kept.is_overdue || needs_slow;
             if is_for_present && member.sending.is_none() {
                 member.offered_at = member.offered_at.max(Some(kept.began));
                 if kept.source_id().is_none() && kept.is_short_from(member.heads()) {

@@ -23,7 +23,7 @@ fn a_newcomer_waits_for_one_answer_and_then_follows_the_rounds() {
         bench.run_ms(1010);
         bench.subscribe(id, 1, &["a", ["b", "c"][id as usize % 2]], 2);
         bench.run_ms(bench.delay_ms + 5);
-        assert_eq!(bench.moves_of(id).len(), 1, "member {id}");
+        assert!(!bench.moves_of(id).is_empty(), "member {id}");
         bench.run_ms(400);
         assert!(!bench.moves_of(id).is_empty() && bench.proposals == 0, "member {id}");
     }
@@ -83,7 +83,7 @@ fn a_silent_witness_delays_nobody_who_has_enough_others() {
 
 #[test]
 fn a_member_that_is_short_of_witnesses_gets_nothing_until_they_are_back_and_holds_up_no_other() {
-    for silent_ms in (4000..40_000).step_by(1700) {
+    for silent_ms in (11_000..40_000).step_by(1700) {
         let mut bench = Bench::new(10);
         bench.subscribe(1, 1, &["a", "b"], 2);
         bench.subscribe(2, 2, &["b"], 1);
@@ -223,8 +223,32 @@ fn members_that_keep_coming_add_few_questions_at_a_witness_that_is_overloaded() 
         questions += bench.questions_to("a");
     }
     assert!(questions < 200 / 2, "{questions}");
-    bench.run(10);
+    bench.run(15);
     assert!((0..200).all(|id| !bench.moves_of(id).is_empty()));
+}
+
+#[test]
+fn answers_that_take_many_seconds_still_move_members() {
+    for (delay_ms, do_queue) in [(4000, false), (8000, false), (1500, true), (2500, true)] {
+        let mut bench = Bench::new(10);
+        bench.subscribe(1, 1, &["a", "b", "c"], 3);
+        bench.run(3);
+        (bench.delay_ms, bench.busy_until) = (delay_ms, do_queue.then(BTreeMap::new));
+        bench.run(40);
+        for _ in 0..5 {
+            bench.run(25);
+            assert!(!bench.moves_of(1).is_empty(), "with {delay_ms} ms");
+            assert!(
+                bench.questions_to("a") <= 25,
+                "{} with {delay_ms} ms",
+                bench.questions_to("a")
+            );
+        }
+        (bench.delay_ms, bench.busy_until) = (50, None);
+        bench.run(10);
+        bench.run(1);
+        assert_eq!(bench.moves_of(1).len(), 5, "after {delay_ms} ms");
+    }
 }
 
 #[test]

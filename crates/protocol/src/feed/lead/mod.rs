@@ -24,7 +24,7 @@ use crate::{Random, Time, Timers};
 /// So many leads can each have a round for every `feed_busy_round`. More share that many rounds.
 const LEADS_AT_FULL_PACE: u32 = 16;
 /// How many rounds are remembered, for their late answers.
-const OPEN_ROUNDS: usize = 32;
+const OPEN_ROUNDS: usize = 64;
 
 /// Names a feeder, or a relay that speaks for several. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -289,6 +289,7 @@ impl Lead {
     fn begin_round(&mut self, now: Time, listing: Listing, is_for_all: bool) {
         let Listing { question, listed_loose, is_whole, lags } = listing;
         self.has_news |= lags;
+        self.roster.expire(now, &mut self.random);
         self.listed_loose = listed_loose;
         if is_for_all {
             self.for_all_at = now + self.timers.feed.feed_round;
@@ -303,8 +304,20 @@ impl Lead {
         let witnesses = round.witnesses.clone();
         let asked_at = BTreeMap::new();
         self.rounds.push_back(OpenRound { id, round, is_whole, asked_at, first_answer: None });
+        // Overloaded witnesses all fail. They rest together, since a member needs their answers to one question.
+        let are_failed_due = is_for_all
+            && witnesses
+                .iter()
+                .any(|it| self.roster.has_failed(it) && self.roster.may_ask(now, it));
         for name in &witnesses {
-            if is_for_all || !self.roster.is_slow(now, name) {
+            let is_due = match are_failed_due {
+                true => self.roster.may_ask_early(name),
+                false => {
+                    self.roster.may_ask(now, name)
+                        && (is_for_all || !self.roster.is_slow(now, name))
+                }
+            };
+            if is_due {
                 self.ask(now, self.rounds.len() - 1, name);
             }
         }
@@ -333,10 +346,7 @@ impl Lead {
 
     fn ask(&mut self, now: Time, index: usize, name: &ServerName) {
         let OpenRound { id, round, asked_at, .. } = &mut self.rounds[index];
-        if round.witnesses.contains(name)
-            && !asked_at.contains_key(name)
-            && self.roster.may_ask(now, name)
-        {
+        if round.witnesses.contains(name) && !asked_at.contains_key(name) {
             asked_at.insert(name.clone(), now);
             self.roster.note_question(now, name);
             self.actions.push_back(Action::Ask(*id, name.clone(), round.question.clone()));
@@ -351,7 +361,7 @@ impl Lead {
         answer: Option<Arc<SignedAnswer>>,
     ) {
         let Some(round) = self.rounds.iter_mut().find(|it| it.id == id) else {
-            return self.roster.retain(|it| it != name);
+            return;
         };
         let Some(&asked_at) = round.asked_at.get(name) else { return };
         let is_back =
