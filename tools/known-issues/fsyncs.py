@@ -4,7 +4,17 @@ import time
 
 from lib.federation import in_room
 from lib.members import Room
-from lib.scenarios import CONTROL, FOLDER, execute, must_hold, program, require, run, set_up, spawn
+from lib.scenarios import (
+    CONTROL,
+    FOLDER,
+    execute,
+    must_hold,
+    program,
+    require,
+    run,
+    set_up,
+    spawn,
+)
 
 SOURCE = r"""
 #include <fcntl.h>
