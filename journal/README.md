@@ -77,12 +77,18 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.
 - [committer.md](committer.md): fsyncs, templates and repeated questions off the room's thread, and what that costs one core.
+- [fsyncs-of-a-newcomer.md](fsyncs-of-a-newcomer.md): a group commit for the server's records, and reads that wait for no other rows.
+- [real-networks.md](real-networks.md): closed UDP ports, long certificate chains and IPv6.
 - [long-jobs.md](long-jobs.md): the jobs that held a room after a restart and while it served newcomers, and why the targets for one core stay missed.
 
 ## Member servers
 
 - [members.md](members.md): taking part in a room by checking proofs.
 - [checked-moves.md](checked-moves.md): a member that counts its witnesses' marks and judges nothing, and what its model changed.
+- [leads-and-feeders.md](leads-and-feeders.md): who asks about which move, and what a list has.
+- [shared-rounds.md](shared-rounds.md): one lead and a tree of relays, in place of every feeder's own questions.
+- [bare-questions.md](bare-questions.md): asking about ancestry with marks.
+- [the-first-wide-storms.md](the-first-wide-storms.md): the old feed beside checked moves, among 256 and 512 servers.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
 - [policy-servers.md](policy-servers.md): asking a room's policy server off the room's thread, and only when somebody reads.
@@ -156,6 +162,8 @@ These are in the order in which they happened.
 - [joins-that-never-end.md](joins-that-never-end.md): whom a join through a Matrix server asks for the history, and when it gives up.
 - [carrier.md](carrier.md): delivering events whose parents Synapse has purged.
 - [confirming-deliveries.md](confirming-deliveries.md): confirming in batches that a Matrix server has our events.
+- [following-administrators.md](following-administrators.md): who a room's source is, and returning to resolved states.
+- [large-states.md](large-states.md): crossing a gap in a room of 600,000 members.
 - [checking-a-source.md](checking-a-source.md): which of a source's entries are checked, and the versions that lifted honest bans.
 - [redacted-power-levels.md](redacted-power-levels.md): why no verdict follows Synapse under redacted power levels.
 - [across-gaps.md](across-gaps.md): assumptions in the one history, and following a named server across gaps.
@@ -1110,3 +1118,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 - [A crossing skipped messages that were sent together right after its gap](bugs/a-crossing-skipped-siblings-after-its-gap.md).
 - [A member's user never got the room in `/sync`, if its join was merged late](bugs/a-join-that-was-merged-late-never-reached-sync.md).
 - [A slow clock gives a stranger the room of a lost name](bugs/a-slow-clock-gives-a-stranger-a-lost-name-s-room.md).
+- [A witness that was down left a newcomer deaf](bugs/a-witness-that-was-down-left-a-newcomer-deaf.md).
