@@ -23,5 +23,8 @@ No answer was wrong, and nothing was lost, undelivered or unacknowledged. Each c
 
 **128 residents overload this machine with either feed** (seed 28002). The median delivery took 64 s with the old, and 84 s with the new.
 
-**Notaries are asked far more than witnesses.** In the calm, the busiest answered 360 to 400 queries for keys a second among 256 servers, and 1,570 to 1,710 among 512, with both feeds. Four times as many for twice the servers suggests that every
-server asks about every newcomer. That has not been traced.
+**Notaries are asked far more than witnesses.** In the calm, the busiest answered 360 to 400 queries for keys a second among 256 servers, and 1,570 to 1,710 among 512, with both feeds. There were four for each
+transaction, and about 11,700 transactions among 64 residents and 192 members, which make 12,288 pairs. So every resident seems to greet every newcomer, which then asks four notaries for that resident's key.
+
+By reading, the cause is in `matrix/src/greetings.rs`. A room that was imported with dead servers never has met them all, and it then greets every joined server that it has not heard itself, although the resident that brought the join has said what that runs.
+It is not mended. That word must spare only the greeting, and must not go into `Roster::mistaken`, or a hostile resident could keep a Synapse from ever becoming a follower.
