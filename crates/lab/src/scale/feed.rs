@@ -1,42 +1,27 @@
 //! Drives each member's real `Follower`.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::rc::Rc;
-use std::time::Duration;
 
-use roomstate_event::{EventId, ServerName};
-use roomstate_protocol::Time;
+use roomstate_event::ServerName;
 use roomstate_protocol::feed::feeder::{FeedId, Input, Subscriber};
 use roomstate_protocol::feed::follower::{self, Follower};
 use roomstate_protocol::feed::updates::Base;
 use roomstate_protocol::join::MAX_RESIDENTS;
 
 use super::feeder::{self, News, Post};
+use super::member::{Member, REFERRALS};
 use super::network::{Server, server_named};
 use super::room::EventIndex;
-use super::world::{Inbox, World};
+use super::world::World;
 use crate::storm::schedule::Arrival;
-
-/// How many other residents a member is referred to.
-pub const REFERRALS: usize = 8;
 
 pub struct Feeds {
     world: Rc<World>,
     feeders: Rc<[Post]>,
     feeds_opened: Cell<u64>,
     pub members: RefCell<Vec<Rc<Member>>>,
-}
-
-pub struct Member {
-    arrival: Arrival,
-    join: EventIndex,
-    pub heads: RefCell<Vec<EventId>>,
-    pub inbox: Inbox<follower::Input>,
-    feeds: RefCell<BTreeMap<Server, FeedId>>,
-    fresh_until: Cell<Time>,
-    stale_for: Cell<Duration>,
 }
 
 impl Feeds {
@@ -150,28 +135,6 @@ impl Feeds {
             world.network.request(ends, world.timers.feed.feed_trial, refer).await
         {
             member.inbox.send(follower::Input::Referred(world.network.name(witness), residents));
-        }
-    }
-}
-
-impl Member {
-    pub fn server(&self) -> Server {
-        self.arrival.server
-    }
-
-    pub fn threshold(&self) -> usize {
-        self.arrival.threshold
-    }
-
-    /// How long it has been stale, in all.
-    pub fn stale_for(&self, now: Time) -> Duration {
-        self.stale_for.get() + now.since(self.fresh_until.get())
-    }
-
-    fn note_proof(&self, now: Time, fresh_until: Time) {
-        if fresh_until > now.max(self.fresh_until.get()) {
-            self.stale_for.set(self.stale_for(now));
-            self.fresh_until.set(fresh_until);
         }
     }
 }

@@ -16,7 +16,7 @@ use roomstate_protocol::feed::updates::{Base, Check, Emitted};
 use roomstate_protocol::witness::Clocks;
 
 use super::costs;
-use super::feed::{Member, REFERRALS};
+use super::member::{Member, REFERRALS};
 use super::network::{Server, server_named};
 use super::rounds::{self, Application, Streams};
 use super::witness::{self, Inquiry};

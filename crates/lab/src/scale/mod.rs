@@ -12,6 +12,7 @@ mod feed;
 mod feeder;
 mod gossip;
 mod join;
+mod member;
 mod network;
 mod report;
 mod resident;

@@ -1,7 +1,7 @@
 //! Which leads a feeder follows. It keeps one that works, and leaves that only when another has proved to work.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use roomstate_event::ServerName;
@@ -16,10 +16,16 @@ use crate::{Backoff, Time};
 const MAX_LEADS: usize = 3;
 /// How many are remembered that have been left.
 const MAX_SHUNNED: usize = 128;
+/// The most that a feeder's patience is stretched.
+const MAX_STRETCH: usize = 3;
 
 pub(super) struct Leads {
     own: ServerName,
-    timers: RoundTimers,
+    usual_timers: RoundTimers,
+    /// Those are stretched while one lead after another seems to fail. Each change of lead adds to an overload.
+    pub timers: RoundTimers,
+    /// When the last leads were left that had run, and then seemed too slow.
+    slow_at: VecDeque<Time>,
     /// The oldest first.
     pub followed: Vec<Followed>,
     shunned: BTreeMap<ServerName, Shunned>,
@@ -99,9 +105,20 @@ impl Followed {
 
 impl Leads {
     pub fn new(own: ServerName, timers: RoundTimers) -> Self {
-        let (followed, shunned, last_standing, trial_at) = Default::default();
+        let (slow_at, followed, shunned, last_standing, trial_at) = Default::default();
         let trials = Backoff::new(&timers.trial);
-        Self { own, timers, followed, shunned, last_standing, trial_at, trials }
+        let usual_timers = timers.clone();
+        Self {
+            own,
+            usual_timers,
+            timers,
+            slow_at,
+            followed,
+            shunned,
+            last_standing,
+            trial_at,
+            trials,
+        }
     }
 
     pub fn get(&mut self, name: &ServerName) -> Option<&mut Followed> {
@@ -150,6 +167,11 @@ impl Leads {
 
     /// Leaves a lead. We keep away from another server for a while, and for longer after each fault.
     pub fn leave(&mut self, name: &ServerName, why: Fault, out: &mut Outbox) {
+        let has_run = self.get(name).and_then(|it| it.branch.as_ref()?.heard_at).is_some();
+        if has_run && matches!(why, Fault::Silent | Fault::Unusable) {
+            self.slow_at.truncate(MAX_STRETCH - 1);
+            self.slow_at.push_front(out.now);
+        }
         self.keep_only(|it| it.name != *name, out);
         if *name == self.own {
             return;
@@ -178,6 +200,8 @@ impl Leads {
     /// Leaves and tries leads. The `candidates` are our members' witnesses, the most wanted first.
     pub fn review(&mut self, candidates: &[ServerName], out: &mut Outbox) {
         let now = out.now;
+        self.slow_at.retain(|at| now.since(*at) < self.timers.slowness);
+        self.timers = self.usual_timers.stretched(self.slow_at.len().max(1) as u32);
         for lead in &mut self.followed {
             lead.complaint.take_if(|it| now.since(it.1) >= self.timers.complaint);
         }

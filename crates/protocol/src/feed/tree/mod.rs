@@ -526,6 +526,7 @@ impl Tree {
         if let Some(ours) = self.leads.get(&self.own) {
             ours.standing = self.trunk.standing(&self.own);
         }
+        self.timers.clone_from(&self.leads.timers);
         if self.due_at.is_some_and(|at| now.since(at) >= self.timers.starved) {
             self.complain(Fault::Unusable);
         }

@@ -306,6 +306,24 @@ fn a_lead_that_takes_seconds_to_reply_is_taken_if_no_other_is_quicker() {
 }
 
 #[test]
+fn a_feeder_grows_more_patient_when_one_lead_after_another_pauses() {
+    let mut bench = Bench::following();
+    for _ in 0..8 {
+        let lead = ["a", "b", "c"].into_iter().find(|it| *it == bench.lead()).unwrap();
+        bench.conducts.insert(lead, Conduct::Silent);
+        bench.run(3);
+        bench.conducts.clear();
+        bench.run(3);
+    }
+    assert_eq!(
+        bench.left().iter().filter(|it| it.1 == Fault::Silent).count(),
+        2,
+        "{:?}",
+        bench.left()
+    );
+}
+
+#[test]
 fn a_feeder_whose_members_no_lead_can_serve_stays_and_tries_others_ever_more_rarely() {
     let mut bench = Bench::following();
     bench.conducts.extend(["a", "b", "c"].map(|it| (it, Conduct::Withholding)));

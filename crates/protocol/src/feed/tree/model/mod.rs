@@ -29,7 +29,7 @@ struct Figures {
     requests: f64,
     /// The time until 99% of the members had an event, in the median and at worst.
     delays: (Duration, Duration),
-    /// How many leads had followers at the end.
+    /// How many leads had more than 1% of the feeders at the end.
     leads: usize,
 }
 

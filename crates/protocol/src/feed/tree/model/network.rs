@@ -130,10 +130,10 @@ impl World {
         self.now = end;
     }
 
-    /// The leads that have followers, the largest first.
+    /// The leads that more than some stragglers follow, the largest first.
     pub fn leads(&self) -> Vec<usize> {
         let followers = |it: &usize| self.servers[*it].tree.followers();
-        let mut leads = Vec::from_iter(self.alive().filter(|it| followers(it) > 0));
+        let mut leads = Vec::from_iter(self.alive().filter(|it| followers(it) > 10));
         leads.sort_by_key(|it| Reverse(followers(it)));
         leads
     }
