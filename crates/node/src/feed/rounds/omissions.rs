@@ -18,10 +18,12 @@ const SEARCHED_EVENTS: usize = 8 * MAX_LISTED;
 /// How many samples of our parents are kept, and how many lists.
 const MAX_KEPT: usize = 128;
 
+/// The parents that a new event would have got here at some recent times, the newest first.
+type Samples = VecDeque<(Time, Vec<EventId>)>;
+
 #[derive(Default)]
 pub(super) struct Omissions {
-    /// The parents that a new event would have got here at some recent times, the newest first.
-    samples: Arc<Mutex<VecDeque<(Time, Vec<EventId>)>>>,
+    samples: Arc<Mutex<Samples>>,
     /// The recent questions that our feeder has been given, the newest first.
     listed: VecDeque<Arc<Question>>,
 }
