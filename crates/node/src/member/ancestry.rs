@@ -15,14 +15,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
-use super::marks::{ROUNDS, not_alike};
+use super::marks::{MAX_ANSWER_BYTES, ROUNDS, not_alike};
 use super::quorum::Requests;
 use super::{Inner, Member, MemberError, Services, TIMERS};
 use crate::room_path;
 use crate::rooms::membership_of;
 
 const MEMBER: &str = "m.room.member";
-pub(super) const MAX_ANSWER_BYTES: usize = 64 << 10;
 
 impl Member {
     /// Whether `user`, whose join this member began with, is in the room now. The member's own state is

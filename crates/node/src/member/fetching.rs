@@ -13,15 +13,13 @@ use roomstate_store::Database;
 
 use super::entries::entry_of;
 use super::marks::not_alike;
-use super::reach::POWER_LEVELS;
+use super::reach::{MOST_CITED, POWER_LEVELS};
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, ledger};
 use crate::rooms::{Levels, member_erasures};
 
 /// So many residents get a try whose state hashes the witnesses do not confirm.
 const MOST_DOUBTED: usize = 3;
-/// How many of the power levels that redactions have cited are kept at hand.
-pub(super) const MOST_CITED: usize = 16;
 
 /// The power levels that were fetched last for a redaction, newest first.
 pub(super) type CitedLevels = VecDeque<Pdu>;

@@ -7,14 +7,20 @@ use roomstate_event::EventId;
 use roomstate_store::Database;
 
 use super::Inner;
+use super::entries::position_of;
 use super::extent::Extent;
 use super::progress::{FORGOTTEN, FORGOTTEN_ORDER};
 
 /// So many positions before the timeline's start are covered.
 const MOST_REMEMBERED: u64 = 100_000;
 
+/// Whether an event without a row is known to have had one. Format 7 kept the position of one that had come loose.
+pub(super) fn has_had(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
+    Ok(position_of(member, database, id)?.is_some() || contains(member, database, id)?)
+}
+
 /// Whether the timeline has had an event, and knows that.
-pub(super) fn contains(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
+fn contains(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
     Ok(database.get(FORGOTTEN, &member.tables.key(id.as_bytes()))?.is_some())
 }
 

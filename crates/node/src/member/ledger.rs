@@ -20,7 +20,7 @@ use super::entries::entry_of;
 use super::extent::Extent;
 use super::progress::{MARK_INDEX, MARKS, Progress};
 use super::updates::Copies;
-use super::{Inner, timeline};
+use super::{Inner, forgotten};
 use crate::rooms::restricts;
 
 const JUDGEMENTS: [Judgement; 6] = [
@@ -168,7 +168,7 @@ pub(super) fn load(member: &Inner, database: &mut Database, id: &EventId) -> io:
     }
     let Some((_, stored)) = entry_of(member, database, id)? else {
         return Ok(Entry {
-            is_stored: timeline::has_had(member, database, id)?,
+            is_stored: forgotten::has_had(member, database, id)?,
             ..Entry::default()
         });
     };

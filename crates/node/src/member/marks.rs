@@ -11,13 +11,13 @@ use roomstate_protocol::feed::view::{Agreement, Count, Voters};
 use roomstate_protocol::join::ChosenBy;
 use tokio::time::sleep;
 
-use super::ancestry::MAX_ANSWER_BYTES;
 use super::quorum::Requests;
 use super::{Inner, MemberError, TIMERS};
 use crate::room_path;
 
 /// How often notaries that differ are asked. An event may be on its way to one of them.
 pub(super) const ROUNDS: usize = 3;
+pub(super) const MAX_ANSWER_BYTES: usize = 64 << 10;
 
 type Answers = BTreeMap<ServerName, SignedAnswer>;
 

@@ -11,35 +11,15 @@ use roomstate_certificate::is_message;
 use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::feed::view::Entry as Marked;
 use roomstate_store::Database;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::entries::{Entry, Row, entry_at, entry_of, store};
-use super::progress::{KICKS, Moves, Progress, SECOND_LOOKS};
+use super::progress::{Earlier, KICKS, Moves, Progress, SECOND_LOOKS};
 use super::reach::POWER_LEVELS;
 use super::{Inner, ledger};
 use crate::rooms::{Levels, restricts};
 
 type Links = HashMap<EventId, Vec<EventId>>;
-
-/// What only those formats have in their [`Progress`].
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Earlier {
-    /// They always have two places for gaps.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    gaps: Vec<Option<Gap>>,
-    /// Whether each restriction in the timeline has been listed for a second look. Format 5 listed none.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_listed_restrictions: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Gap {
-    /// The heads from before it.
-    held: Vec<EventId>,
-    /// It orders the gaps.
-    #[serde(default)]
-    opened_at: u64,
-}
 
 /// Why an event was listed for a second look.
 #[derive(Deserialize, PartialEq)]

@@ -38,7 +38,6 @@ use serde::{Deserialize, Serialize};
 use super::discretion::Discretion;
 use super::ending::{Ending, shared};
 use super::extent::{Cursor, Extent};
-use super::migration::Earlier;
 use super::outgoing::{self, Outgoing};
 use super::own_tips::OwnTips;
 use super::{Beginning, MemberError};
@@ -120,6 +119,26 @@ pub(super) struct Progress {
     pub first_unsaved: Option<EventId>,
     #[serde(flatten)]
     pub earlier: Earlier,
+}
+
+/// What only format 7 and earlier ones have in their [`Progress`], for the [migration](super::migration).
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Earlier {
+    /// They always have two places for gaps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Option<Gap>>,
+    /// Whether each restriction in the timeline has been listed for a second look. Format 5 listed none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_listed_restrictions: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Gap {
+    /// The heads from before it.
+    pub held: Vec<EventId>,
+    /// It orders the gaps.
+    #[serde(default)]
+    pub opened_at: u64,
 }
 
 /// The keys of one room's rows.

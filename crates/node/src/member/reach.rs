@@ -10,7 +10,6 @@ use roomstate_room::Reach;
 use roomstate_store::Database;
 
 use super::entries::entry_of;
-use super::fetching::MOST_CITED;
 use super::ledger::Changes;
 use super::redactions::obey;
 use super::updates::Copies;
@@ -19,6 +18,8 @@ use crate::rooms::Levels;
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
 
 pub(super) const POWER_LEVELS: &str = "m.room.power_levels";
+/// How many of the power levels that redactions have cited are kept at hand.
+pub(super) const MOST_CITED: usize = 16;
 
 impl Inner {
     /// Keeps new power levels at hand. Redactions that are on their way cite the last ones.

@@ -11,10 +11,8 @@ use roomstate_store::Database;
 
 use super::entries::{Entry, entry_at, entry_of, store};
 use super::progress::REDACTED;
-use super::{Cursor, Inner, Member, MemberError, View, timeline};
+use super::{Cursor, Inner, Member, MemberError};
 use crate::rooms::member_erasures::{self, ANY_ORIGIN};
-
-const TIMELINE_STEP: u64 = 1000;
 
 impl Member {
     /// Whether a redaction that it has obeyed covers an event. It blocks.
@@ -53,24 +51,6 @@ impl Member {
                 old => return Ok(old),
             }
             self.until(|view| (view.progress.timeline.next != next.position).then_some(())).await;
-        }
-    }
-
-    /// The events that the timeline's redactions name from a cursor on, and where it ends.
-    pub(super) async fn redactions_since(
-        &self,
-        mut cursor: Cursor,
-    ) -> Result<(Vec<EventId>, Cursor), MemberError> {
-        let mut targets = Vec::new();
-        loop {
-            let read = move |member: &Inner, database: &mut Database, view: &View| {
-                timeline::page(member, database, view, (Some(cursor), TIMELINE_STEP))
-            };
-            let page = self.read(read).await?;
-            targets.extend(page.events.iter().filter_map(|event| event.pdu.redacts()));
-            if std::mem::replace(&mut cursor, page.next) == cursor {
-                return Ok((targets, cursor));
-            }
         }
     }
 }

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use super::ancestry::MAX_ANSWER_BYTES;
+use super::marks::MAX_ANSWER_BYTES;
 use super::outgoing::{Commitment, Outgoing};
 use super::quorum::Requests;
 use super::residents::Miss;

@@ -19,6 +19,8 @@ use super::updates::Copies;
 use super::{Inner, Member, MemberError, View, forgotten, reach, redactions, transactions};
 use crate::policy_server::is_policy_entry;
 
+const TIMELINE_STEP: u64 = 1000;
+
 /// Some events of the timeline.
 pub struct TimelinePage {
     pub events: Vec<JudgedEvent>,
@@ -44,6 +46,24 @@ impl Member {
             Ok(page)
         })
         .await
+    }
+
+    /// The events that the timeline's redactions name from a cursor on, and where it ends.
+    pub(super) async fn redactions_since(
+        &self,
+        mut cursor: Cursor,
+    ) -> Result<(Vec<EventId>, Cursor), MemberError> {
+        let mut targets = Vec::new();
+        loop {
+            let read = move |member: &Inner, database: &mut Database, view: &View| {
+                page(member, database, view, (Some(cursor), TIMELINE_STEP))
+            };
+            let page = self.read(read).await?;
+            targets.extend(page.events.iter().filter_map(|event| event.pdu.redacts()));
+            if std::mem::replace(&mut cursor, page.next) == cursor {
+                return Ok((targets, cursor));
+            }
+        }
     }
 
     /// Waits until the timeline has gone beyond a cursor, or the membership has ended.
@@ -264,11 +284,6 @@ fn push(
     }
     extent.next += 1;
     Ok(())
-}
-
-/// Whether an event without a row is known to have had one. Format 7 kept the position of one that had come loose.
-pub(super) fn has_had(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<bool> {
-    Ok(position_of(member, database, id)?.is_some() || forgotten::contains(member, database, id)?)
 }
 
 /// Deletes the oldest events, until `keep` are left.

@@ -57,7 +57,7 @@ fn measure(world: &mut World, seconds: Range<u64>) -> Figures {
 }
 
 fn seeds() -> Range<u64> {
-    1..1 + std::env::var("MODEL_SEEDS").map_or(1, |it| it.parse().unwrap())
+    1..1 + option_env!("MODEL_SEEDS").map_or(1, |it| it.parse().unwrap())
 }
 
 fn assert_calm(figures: &Figures) {
