@@ -175,6 +175,12 @@ impl Listed {
     }
 }
 
+impl Judgement {
+    /// Each of them, at the index that is its number on the wire and on disk.
+    pub const ALL: [Self; 6] =
+        [Self::Rejected, Self::Hidden, Self::Wait, Self::Shown, Self::RedactsOwn, Self::RedactsAny];
+}
+
 impl Span {
     /// Every event.
     pub const ALL: Self = Self { from: None, until: None };

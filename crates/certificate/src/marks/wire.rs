@@ -22,14 +22,6 @@ use crate::wire::{Decoder, Encoder};
 use crate::{Invalid, Kind, MAX_HEADS, Signature, Signed, SignedAttestation};
 
 const LEVELS: [Level; 4] = [Level::Unknown, Level::None, Level::Safe, Level::Whole];
-const JUDGEMENTS: [Judgement; 6] = [
-    Judgement::Rejected,
-    Judgement::Hidden,
-    Judgement::Wait,
-    Judgement::Shown,
-    Judgement::RedactsOwn,
-    Judgement::RedactsAny,
-];
 const FAR: u8 = 4;
 const CROSSED: u8 = 8;
 const IN: u8 = 8;
@@ -143,7 +135,7 @@ fn read_mark(input: &mut Decoder) -> Result<Option<Mark>, DecodeError> {
     if byte == 0 {
         return Ok(None);
     }
-    let judgement = usize::from(byte & !IN).checked_sub(1).and_then(|it| JUDGEMENTS.get(it));
+    let judgement = usize::from(byte & !IN).checked_sub(1).and_then(|it| Judgement::ALL.get(it));
     let judgement = *judgement.ok_or(DecodeError("unknown judgement"))?;
     Ok(Some(Mark { judgement, is_in: byte & IN != 0, new_for: input.number()? }))
 }

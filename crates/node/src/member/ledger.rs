@@ -23,14 +23,6 @@ use super::updates::Copies;
 use super::{Inner, forgotten};
 use crate::rooms::restricts;
 
-const JUDGEMENTS: [Judgement; 6] = [
-    Judgement::Rejected,
-    Judgement::Hidden,
-    Judgement::Wait,
-    Judgement::Shown,
-    Judgement::RedactsOwn,
-    Judgement::RedactsAny,
-];
 const STORED: u8 = 1;
 const WITHHELD: u8 = 2;
 const MARKED: u8 = 4;
@@ -249,7 +241,7 @@ fn encode(Entry { mark, is_stored, is_withheld }: Entry) -> Vec<u8> {
 fn decode(row: &[u8]) -> Option<Entry> {
     let (&[flags, judgement], at) = row.split_first_chunk()?;
     let mark = Decided {
-        judgement: *JUDGEMENTS.get(usize::from(judgement))?,
+        judgement: *Judgement::ALL.get(usize::from(judgement))?,
         is_in: flags & IN != 0,
         at: MoveNumber::from_be_bytes(at.try_into().ok()?),
     };
@@ -265,7 +257,7 @@ mod tests {
     fn every_entry_is_read_as_it_was_written() {
         let decided =
             |judgement| [true, false].map(|is_in| Decided { judgement, is_in, at: 1 << 40 });
-        for mark in JUDGEMENTS.into_iter().flat_map(decided).map(Some).chain([None]) {
+        for mark in Judgement::ALL.into_iter().flat_map(decided).map(Some).chain([None]) {
             for flags in 0..4 {
                 let entry = Entry { mark, is_stored: flags & 1 != 0, is_withheld: flags & 2 != 0 };
                 assert_eq!(decode(&encode(entry)), Some(entry));

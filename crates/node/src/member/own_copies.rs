@@ -1,4 +1,4 @@
-//! The signed copies that a member keeps of its own events. Frames and pages have no signatures, and a
+//! The signed copies that a member keeps of its own events. Nothing proves the signatures in a feed, and a
 //! policy server's or an invited server's could not be made again.
 
 use std::collections::BTreeSet;

@@ -1,7 +1,7 @@
 //! The `prev_events` of a member's own events.
 //!
 //! Mostly those are its last event and its heads. None may be an ancestor of another: that would put all
-//! between them in conflict, and could reset a ban. Frames show the ancestry, until the heads *leap*: to
+//! between them in conflict, and could reset a ban. Moves show the ancestry, until the heads *leap*: to
 //! another branch, or over a gap. Then the witnesses are asked.
 
 use std::cmp::Reverse;
@@ -117,7 +117,7 @@ impl Member {
         .await
     }
 
-    /// Whether no frames show how the outbox lies to the heads.
+    /// Whether no moves show how the outbox lies to the heads.
     pub(super) fn has_leapt(&self, view: &View) -> bool {
         let Some(last) = view.beyond_heads().next_back() else { return false };
         *self.in_step.lock() != Some((last.id(), view.leaps)) && !view.uncited_heads().is_empty()
