@@ -59,6 +59,8 @@ But no member could move once answers took more than 3 s, for these reasons.
 - **Failed witnesses rested by their own clocks,** and so answered different rounds. A lead now asks them together.
 - **A member was wished for only in some rounds,** and a slow witness gets only some. One that needs such a witness is now wished for in all.
 - **A stale member subscribes anew every ten seconds,** and lost the rounds that it was waiting for. It now takes them up again, and a feeder keeps those that go to slow witnesses for 10 s.
+- **Feeders' own questions kept a witness saturated.** In one of two storms with 64 residents on a quiet machine they asked 366 a second, six times what was answered, and delivery took 14 s. One question at a time is no cure, since 64 askers
+  then still keep the witness's queue full. After a slow answer a feeder now spares that witness for four times as long, and it begins no question unless `threshold` of the member's witnesses are free.
 
 With these, members in the bench go on moving with answers that take 8 s. The changes were not measured one by one, or in a storm. A question does not shrink when witnesses are slow,
 and a witness that lacks the heads for more than 3 s answers nothing, as before.

@@ -132,10 +132,12 @@ mod tests {
 
     use super::*;
 
-    /// For each base, the events that its move adds and those that it overtakes. Later ones are newer.
-    fn wanted(bases: &[(Range<usize>, Range<usize>)]) -> Vec<Wanted> {
+    /// The events that a base's move adds, and those that it overtakes. Later ones are newer.
+    type Move = (Range<usize>, Range<usize>);
+
+    fn wanted(bases: &[Move]) -> Vec<Wanted> {
         let wanted = (0..20_000).rev().map(|event| {
-            let bits = |has: &dyn Fn(&(Range<usize>, Range<usize>)) -> bool| {
+            let bits = |has: &dyn Fn(&Move) -> bool| {
                 bases
                     .iter()
                     .enumerate()

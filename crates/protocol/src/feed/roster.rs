@@ -6,6 +6,9 @@ use roomstate_event::ServerName;
 
 use crate::{Backoff, Random, Time, Timers};
 
+/// After a slow answer a witness is spared for so many times as long, so that many askers together cannot keep it saturated.
+const REST_AFTER_SLOW: u32 = 4;
+
 /// The witnesses that one asker has tried. Any other may be asked.
 pub(super) struct Roster {
     timers: Timers,
@@ -19,6 +22,8 @@ struct Witness {
     was_slow: bool,
     backoff: Backoff,
     rests_until: Time,
+    /// Until when it gets only rounds for all, because it has been slow.
+    spared_until: Option<Time>,
 }
 
 impl Roster {
@@ -26,9 +31,10 @@ impl Roster {
         Self { timers, witnesses: BTreeMap::new() }
     }
 
-    /// Forgets the witnesses that nobody wants any more, unless a question to them is open: their members may be back at once.
+    /// Forgets the witnesses that nobody wants any more, unless they are busy: their members may be back at once.
     pub fn retain(&mut self, is_wanted: impl Fn(&ServerName) -> bool) {
-        self.witnesses.retain(|name, it| is_wanted(name) || !it.open.is_empty());
+        self.witnesses
+            .retain(|name, it| is_wanted(name) || !it.open.is_empty() || it.spared_until.is_some());
     }
 
     /// Whether its last question has failed.
@@ -42,9 +48,11 @@ impl Roster {
         self.witnesses.get(name).is_some_and(|it| it.was_slow || it.open.iter().any(is_late))
     }
 
-    /// Whether it is slow, and has a question already.
+    /// Whether it is slow, and has a question already or is spared after one.
     pub fn is_busy(&self, now: Time, name: &ServerName) -> bool {
-        self.is_slow(now, name) && self.witnesses.get(name).is_some_and(|it| !it.open.is_empty())
+        let is_taken =
+            |it: &Witness| !it.open.is_empty() || it.spared_until.is_some_and(|at| now < at);
+        self.is_slow(now, name) && self.witnesses.get(name).is_some_and(is_taken)
     }
 
     /// One that has failed rests, and then gets one question at a time.
@@ -62,6 +70,7 @@ impl Roster {
     /// Counts each question as failed that has been open for `feed_trial`. Its answer may still come, and is used.
     pub fn expire(&mut self, now: Time, random: &mut Random) {
         for witness in self.witnesses.values_mut() {
+            witness.spared_until.take_if(|at| *at <= now);
             while witness
                 .open
                 .first()
@@ -69,6 +78,7 @@ impl Roster {
             {
                 witness.rests_until = witness.open.remove(0) + witness.backoff.fail(random);
                 witness.was_slow = true;
+                witness.spared_until = Some(now + self.timers.feed.feed_kept);
             }
         }
     }
@@ -79,6 +89,7 @@ impl Roster {
             was_slow: false,
             backoff: Backoff::new(&self.timers.feed.feed_witness_retry),
             rests_until: Time::ZERO,
+            spared_until: None,
         };
         self.witnesses.entry(name.clone()).or_insert_with(untried).open.push(now);
     }
@@ -97,6 +108,8 @@ impl Roster {
         witness.open.remove(index);
         let took = now.since(asked_at);
         witness.was_slow = took >= self.timers.feed.feed_hedge;
+        let rest = (took * REST_AFTER_SLOW).min(2 * self.timers.feed.feed_kept);
+        witness.spared_until = witness.was_slow.then(|| now + rest);
         if has_answered {
             witness.backoff.reset();
         } else {

@@ -155,7 +155,7 @@ impl<C> Kept<C> {
         if left.is_empty() || is_enough() { Vec::new() } else { left }
     }
 
-    /// Asks them. Outside a round for all, a slow one gets one question at a time: members change feeders when
+    /// Asks them. Outside a round for all, a slow one gets a question only now and then: members change feeders when
     /// witnesses are overloaded, and must not add to that.
     pub fn ask_left_out(
         &mut self,
@@ -174,6 +174,10 @@ impl<C> Kept<C> {
         let mut names = self.left_to_feeder(member, is_new);
         let is_for_all = matches!(&self.origin, Origin::Source(_, round) if round.is_for_all);
         names.retain(|it| roster.may_ask(now, it) && (is_for_all || !roster.is_busy(now, it)));
+        let asked = member.witnesses.iter().filter(|it| self.asked.contains_key(*it));
+        if self.source_id().is_none() && asked.count() + names.len() < member.threshold {
+            return Vec::new();
+        }
         let ask = |name: &ServerName| {
             roster.note_question(now, name);
             self.asked.insert(name.clone(), Some(now));

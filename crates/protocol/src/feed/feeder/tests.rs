@@ -228,6 +228,19 @@ fn members_that_keep_coming_add_few_questions_at_a_witness_that_is_overloaded() 
 }
 
 #[test]
+fn a_feeder_without_rounds_leaves_a_slow_witness_most_of_its_time() {
+    let mut bench = Bench::new(200);
+    (bench.delay_ms, bench.is_cut_off) = (1000, true);
+    let mut questions = 0;
+    for id in 0..200 {
+        bench.subscribe(id, 1, &["a", "b"], 2);
+        bench.run_ms(500);
+        questions += bench.questions_to("a");
+    }
+    assert!((10..=22).contains(&questions), "{questions} in 100 s");
+}
+
+#[test]
 fn answers_that_take_many_seconds_still_move_members() {
     for (delay_ms, do_queue) in [(4000, false), (8000, false), (1500, true), (2500, true)] {
         let mut bench = Bench::new(10);

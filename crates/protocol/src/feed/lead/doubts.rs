@@ -65,7 +65,7 @@ impl Doubts {
     }
 
     /// The events for the next round, the newest doubts first. Its answers renew a doubt, or end it.
-    pub fn to_list(&mut self, now: Time) -> Vec<EventId> {
+    pub fn next_list(&mut self, now: Time) -> Vec<EventId> {
         // An expired doubt stays a while, so that late answers do not raise it anew.
         let remembered = self.timers.feed.feed_doubt + self.timers.feed.feed_kept;
         self.events.retain(|_, it| now.since(it.since) < remembered);

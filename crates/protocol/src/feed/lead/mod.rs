@@ -253,7 +253,7 @@ impl Lead {
             false => BTreeSet::new(),
         };
         let listed_loose = self.listed_loose.clone();
-        Brief { bases, again: self.doubts.to_list(now), listed_loose, missed_loose }
+        Brief { bases, again: self.doubts.next_list(now), listed_loose, missed_loose }
     }
 
     fn has_stragglers(&self, now: Time) -> bool {
