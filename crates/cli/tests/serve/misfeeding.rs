@@ -170,6 +170,8 @@ fn a_feeder_that_leaves_out_an_overtaken_message_does_not_keep_it_beside_its_ban
     let fork = stage.scene.set_power(0, json!({stage.scene.admin(0): 100, &moderator.user: 50}));
     let evasion = stage.troll_says(fork, 1)[0];
     stage.until_shown(evasion);
+    // A loose message would be withheld in any case.
+    eventually(|| stage.member.get(&stage.scene.path("state")).json["heads"] == json!([evasion]));
     stage.lies.in_updates(stage.feeder(), ALL_WAYS, move |forger, update| {
         let listed = Vec::from_iter(update.shared.question.events.iter().map(|it| it.id));
         if listed.contains(&evasion) {
