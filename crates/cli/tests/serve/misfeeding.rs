@@ -189,6 +189,7 @@ fn a_feeder_that_leaves_out_an_overtaken_message_does_not_keep_it_beside_its_ban
         assert!(!(has(ban) && has(evasion)));
         has(ban)
     });
+    stage.assert_reads_once(&[ban]);
     assert_ne!(stage.lies.count(), 0);
 }
 
