@@ -30,6 +30,15 @@ def ids(page):
     return [it["event_id"] for it in page["events"]]
 
 
+def all_before(member, room, token):
+    """The events down to the room's start. Residents give the branches of a fork in any order."""
+    found = []
+    while token:
+        page = read(member, room, f"messages?limit=50&from={escape(token)}")
+        found, token = found + ids(page), page["next"]
+    return sorted(found)
+
+
 def shows_evasion(server, room):
     return b"evasion" in server.ok("the timeline", in_room(room.id, "timeline?limit=50")).body
 
@@ -88,7 +97,7 @@ def open_member_of(variable):
         said = [admin.say(room.id, "regretted"), member.say(room.id), admin.say(room.id)]
         room.await_shown(member, said[-1])
         older = read(member, room, "messages?limit=2")["next"]
-        scrolled = ids(read(member, room, f"messages?limit=3&from={escape(older)}"))
+        scrolled = all_before(member, room, older)
         if not CONTROL:
             member.kill()
             for front in fronts:
@@ -117,7 +126,7 @@ def open_member_of(variable):
     require(sorted(got) == sorted(said) and not rest["limited"], f"a client gets {len(got)} of {len(said)} events, limited: {rest['limited']}")
     require(b"regretted" not in member.ok("the timeline", in_room(room.id, "timeline?limit=50")).body, "a redaction is not obeyed")
     require(not shows_evasion(member, room), "a message that evades a ban is shown again")
-    require(ids(read(member, room, f"messages?limit=3&from={escape(older)}")) == scrolled, "a token for scrolling back gives other events")
+    require(all_before(member, room, older) == scrolled, "a token for scrolling back gives other events")
 
 
 @must_hold
