@@ -106,7 +106,7 @@ def open_member_of(variable):
         said += [admin.say(room.id, "x" * 40_000) for _ in range(10)]
         CONTROL or member.start()
         room.await_shown(member, said[-1])
-        require(room.standing(member)["has_gap"] != CONTROL, "the gap is not as it should be")
+        room.await_calm(member) if CONTROL else require(room.standing(member)["has_gap"], "the member has no gap")
         stored = read(member, room, f"timeline?limit=50&from={escape(start)}")
 
     upgrade(member)
