@@ -84,7 +84,7 @@ def upgraded_member_hides_a_stored_message_that_evades_a_ban():
 
 def open_member_of(variable):
     earlier = version(variable)
-    room, member = Room("F G", resident=earlier), earlier("M")
+    room, member = Room(resident=earlier), earlier("M")
     admin, fronts = room.admin, []
     with set_up():
         member.name_as("witness", room.witnesses)
@@ -92,8 +92,6 @@ def open_member_of(variable):
         fronts += [Front(room.links, member, it) for it in room.residents]
         room.let_in(member)
         start = read(member, room, "timeline")["next"]
-        evade_a_ban(room, member)
-        eventually(20, lambda: require(not shows_evasion(member, room), "the earlier version shows the evasion"))
         said = [admin.say(room.id, "regretted"), member.say(room.id), admin.say(room.id)]
         room.await_shown(member, said[-1])
         older = read(member, room, "messages?limit=2")["next"]
@@ -125,13 +123,12 @@ def open_member_of(variable):
     got = [it for it in ids(stored) + ids(rest) if it in said]
     require(sorted(got) == sorted(said) and not rest["limited"], f"a client gets {len(got)} of {len(said)} events, limited: {rest['limited']}")
     require(b"regretted" not in member.ok("the timeline", in_room(room.id, "timeline?limit=50")).body, "a redaction is not obeyed")
-    require(not shows_evasion(member, room), "a message that evades a ban is shown again")
     require(all_before(member, room, older) == scrolled, "a token for scrolling back gives other events")
 
 
 @must_hold
 def member_of_e11930f4_opens_whole_and_fills_its_gap():
-    """It is upgraded with a hidden message and an open gap that holds a redaction, and before the residents. Its clients' tokens must go on, with each event
+    """It is upgraded with an open gap that holds a redaction, and before the residents. Its clients' tokens must go on, with each event
     once. In the control it has no gap."""
     open_member_of("ROOMSTATE_E11930F4_BIN")
 
