@@ -575,9 +575,17 @@ fn scrolling_back_through_a_wide_fork_loses_nothing() {
     member.kill();
     member.start();
     until_in_step(&scene, &member);
-    // Last first, since each page gives the next token anew.
-    for pair in pages.windows(2).rev() {
-        assert_eq!(page_after(&member, &pair[0])["events"], pair[1]["events"]);
+    // Last first, since each page gives the next token anew. Another resident may answer, in another order.
+    while pages.len() > 1 {
+        let mut read = pages[1..].to_vec();
+        while read[read.len() - 1]["next"].is_string() {
+            read.push(page_after(&member, &read[read.len() - 1]));
+        }
+        let seen = read.iter().flat_map(|it| it["events"].as_array().unwrap());
+        let seen = Vec::from_iter(seen.map(|it| it["event_id"].as_str().unwrap()));
+        let is_there_once = |id: String| seen.iter().filter(|it| **it == id).count() == 1;
+        assert!(all.iter().map(ToString::to_string).all(is_there_once));
+        pages.pop();
     }
 
     for node in [&scene.residents[0], &member] {
