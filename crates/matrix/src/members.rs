@@ -80,8 +80,15 @@ async fn change_own(
     };
     let sent = member.send(draft.clone(), planner).await;
     let is_forbidden = matches!(sent, Err(MemberError::Forbidden(_) | MemberError::Refused(..)));
+    // A resident may have yet to get our own ban, and would offer a template.
+    let mut own = member.unconfirmed_events().into_iter();
+    let last = own.rfind(|it| it.event_type() == MEMBER && it.state_key() == Some(user));
+    let is_banned_by_us =
+        last.is_some_and(|it| json::get(it.content(), "membership") == Some(r#""ban""#));
     match change.filter(may_pass) {
-        Some(change) if is_forbidden && !may_have_event(member, planner).await? => {
+        Some(change)
+            if is_forbidden && !is_banned_by_us && !may_have_event(member, planner).await? =>
+        {
             let mut via = Vec::from_iter(member.residents().into_iter().chain(inviters));
             if let Some(planner) = planner {
                 let failed = planner.failed_takers().await?;
