@@ -77,7 +77,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [joins-a-second.md](joins-a-second.md): how many joins one core serves.
 - [one-core.md](one-core.md): making one core serve more, and what did not help.
 - [committer.md](committer.md): fsyncs, templates and repeated questions off the room's thread, and what that costs one core.
-- [fsyncs-of-a-newcomer.md](fsyncs-of-a-newcomer.md): a group commit for the server's records, and reads that wait for no other rows.
+- [fsyncs-of-a-newcomer.md](fsyncs-of-a-newcomer.md): a group commit for the server's records, and the loss that its first version caused.
 - [real-networks.md](real-networks.md): closed UDP ports, long certificate chains and IPv6.
 - [long-jobs.md](long-jobs.md): the jobs that held a room after a restart and while it served newcomers, and why the targets for one core stay missed.
 

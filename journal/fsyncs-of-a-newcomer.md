@@ -3,7 +3,7 @@
 **Problem.** A first message waited for about 40 fsyncs in a row, and storms with their folders in memory had hidden that. A commit was three in turn: the log, its count, and the count's note.
 `server.db` synced under its one lock, and every read committed whatever keys were pending.
 
-**Decision.** A transaction waits only for the rows that it has written or read. It writes its commit under the lock and waits without it, and one waiting thread syncs for all. The count and its note are synced side by side.
+**Decision.** A transaction begins a sync only for the rows that it has written or read. It writes its commit under the lock and waits without it, and one waiting thread syncs for all. The count and its note are synced side by side.
 
 ## The steps
 
@@ -26,6 +26,12 @@ In these runs all servers are 200 ms apart, and five newcomers have fsyncs of 10
 | A key's sync was in the way of the next write, which then waited for two commits | Two syncs in flight. That is free only on a simulated disk, and a failed fsync tells only one of two callers | The key is written at once, so that it survives a kill. A contact syncs it when it gives a template, and otherwise the next commit takes it along |
 | One fsync for a commit | Writing the count beside the log | Not built: a crash would then look like the loss of an acknowledged commit |
 | A thread for the note | Always | Only while syncs take over half a millisecond. Starting it would cost a fast disk more than it saves |
+
+## What failed
+
+At first a transaction waited for nothing but its own rows. **That lost an acknowledged event.** The list of parked events is kept in memory, so a second copy of one touched no row, and was acknowledged while the first was still being synced.
+We had searched the callers for empty transactions, and not for those that read memory. Reading the row there would have mended one caller of 150. Now every transaction also waits for the syncs that earlier ones are waiting for, as under the old lock.
+So a reader of one room still waits for another's fsync. Only a call that promises to read nothing but rows can avoid that.
 
 ## What is left
 

@@ -119,6 +119,8 @@ impl Syncs {
 #[cfg(test)]
 mod tests {
     use std::path::{Path, PathBuf};
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
 
     use crate::commit_count::CommitCount;
     use crate::{Store, Table};
@@ -196,6 +198,23 @@ mod tests {
             for key in 0..8 {
                 scope.spawn(move || (0..50).for_each(|_| write(key)));
                 scope.spawn(move || (0..200).for_each(|_| read(key)));
+            }
+        });
+    }
+
+    #[test]
+    fn what_a_transaction_learns_from_memory_is_durable_when_it_returns() {
+        let folder = tempfile::tempdir().unwrap();
+        let (Store { records, .. }, file) = open(folder.path());
+        let noted = AtomicU64::new(0);
+        let write = |it: &mut crate::Database| {
+            noted.store(it.commits() + 1, Relaxed);
+            it.put(TABLE, b"", b"")
+        };
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| (0..200).for_each(|_| records.transact(write).unwrap()));
+            while !writer.is_finished() {
+                assert!(records.transact(|_| Ok(noted.load(Relaxed))).unwrap() <= durable(&file));
             }
         });
     }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -38,6 +40,9 @@ pub struct Records(Arc<Shared>);
 struct Shared {
     database: Mutex<Database>,
     syncs: Arc<Syncs>,
+    /// The newest commit that a transaction has waited for. It changes under the database's lock. Later transactions
+    /// wait for it too, since they may have seen in memory what that one has done.
+    promised: AtomicU64,
     /// What the next transaction writes first. The network's threads must not wait for an fsync.
     pending: Mutex<Pending>,
     rows_to_copy: watch::Sender<()>,
@@ -54,13 +59,14 @@ impl Records {
     ) -> io::Result<Self> {
         let syncs = database.share_syncs()?;
         let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
-        let (pending, rows_to_copy) = Default::default();
-        let shared = Shared { database, syncs, pending, rows_to_copy, on_failure, _lock: lock };
+        let (promised, pending, rows_to_copy) = Default::default();
+        let shared =
+            Shared { database, syncs, promised, pending, rows_to_copy, on_failure, _lock: lock };
         Ok(Self(Arc::new(shared)))
     }
 
-    /// Reads and writes in one transaction. All that it has read or written is durable once this returns.
-    /// It blocks, but waits for the disk only if it writes, or reads a row that is not durable yet.
+    /// Reads and writes in one transaction. Once this returns, it and all earlier ones are durable.
+    /// It blocks, but begins a sync only if it writes, or reads a row that was put soon.
     ///
     /// After an error the server has to stop. If it was damage, the next start repairs it.
     pub fn transact<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
@@ -95,15 +101,18 @@ impl Records {
                 Awaited::WhatItSaw => has_seen_it,
                 Awaited::Everything => true,
             };
-            if !is_needed && !database.needs_commit() {
-                return Ok(value);
+            if is_needed || database.needs_commit() {
+                let commit = database.write_commit()?.number();
+                self.0.promised.fetch_max(if is_needed { commit } else { 0 }, Relaxed);
             }
-            let commit = database.write_commit()?.number();
             let has_rows_to_copy = std::mem::take(&mut database.has_rows_to_copy);
+            let promised = self.0.promised.load(Relaxed);
             drop(database);
-            if is_needed {
-                let synced = self.0.syncs.until_durable(commit);
+            if !matches!(awaited, Awaited::Nothing) {
+                let synced = self.0.syncs.until_durable(promised);
                 synced.map_err(|error| self.0.database.lock().fail(error))?;
+            }
+            if is_needed {
                 self.0.pending.lock().note_saved(newest);
             }
             self.0.rows_to_copy.send_if_modified(|()| has_rows_to_copy);
