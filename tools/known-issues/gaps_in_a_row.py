@@ -1,10 +1,11 @@
 """Messages between two gaps that a server has yet to cross."""
 from lib.clients import Person, bodies, homeserver
 from lib.gaps import Home, await_state, start_together
-from lib.scenarios import CONTROL, require, run, set_up, within
+from lib.scenarios import CONTROL, must_hold, require, run, set_up, within
 from lib.tellers import Teller
 
 
+@must_hold
 def sync_skips_no_message_between_two_gaps_without_saying_so():
     """While A is down, two small servers join and vanish with their keys, and somebody talks in between. A follows Synapse. Its client's
     next sync must have that message, or say `limited`. In the control the first small server stays."""

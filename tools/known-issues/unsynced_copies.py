@@ -11,6 +11,7 @@ from lib.scenarios import (
     FOLDER,
     Background,
     execute,
+    must_hold,
     program,
     require,
     run,
@@ -46,6 +47,7 @@ def start_on_stalling_disk(server):
     return FOLDER / "is-stalled"
 
 
+@must_hold
 def retry_of_a_parked_event_is_acknowledged_only_once_it_is_durable():
     """A server of the room sends an event whose key is not to be had yet. The disk stalls, that server sends it again, and then the power
     fails. If either transaction was acknowledged, the event must enter the room once its key comes. In the control the disk does not stall."""

@@ -319,7 +319,10 @@ impl View for ResidentView<'_> {
             let has_unhidden = !unhidden.is_empty();
             let late =
                 whole.chain(unhidden).map(Position::index).chain(from.released_by(to)).collect();
-            let is_limited = has_unhidden || from.has_overtaken(&late);
+            // A longer span is limited anyway.
+            let mut new = from.end.max(to.end.saturating_sub(MAX_SEARCHED))..to.end;
+            let has_crossed = new.any(|it| self.room.is_after_gap_at(Position::new(it)));
+            let is_limited = has_unhidden || has_crossed || from.has_overtaken(&late);
             return Ok(Some(Resumed { from: from.clone(), late, is_limited }));
         };
         let handed_over = self.handed_over(former, from.print, from.end).filter(|_| !fed.has_gap);
