@@ -102,7 +102,10 @@ def open_member_of(variable):
                 front.meddle = lambda endpoint, *_: (503, b"{}") if endpoint == "page" else None
         said.append(admin.send(room.id, "m.room.redaction", {"redacts": said[0]}))
         said += [admin.say(room.id, "x" * 40_000) for _ in range(10)]
+        room.settle()
         CONTROL or member.start()
+        # What the member has missed may all lie in its gap.
+        said.append(admin.say(room.id))
         room.await_shown(member, said[-1])
         room.await_calm(member) if CONTROL else require(room.standing(member)["has_gap"], "the member has no gap")
         stored = read(member, room, f"timeline?limit=50&from={escape(start)}")
