@@ -18,14 +18,14 @@ use super::api::Api;
 use super::cast::Cast;
 use super::clock::Clock;
 use super::fleet::{Fleet, until_ready};
-use super::load::Load;
+use super::load;
 use super::moderator::Case;
 use super::network::Network;
 use super::readers::Readers;
-use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, Wait, place_of};
-use super::schedule::{Blow, Fault};
+use super::records::{Answer, Goals, Join, Load, Outage, Record, Recorder, User, Wait, place_of};
+use super::schedule::{Blow, Fault, Wide};
 use super::stock::Stock;
-use super::wide::{Wide, type_of_remark};
+use super::wide::type_of_remark;
 
 const RETRY: Duration = Duration::from_millis(250);
 /// How long after the only notary has gone down its members send an event.
@@ -303,7 +303,7 @@ impl Driver<'_> {
     /// Reads them just before `due_ms`, since a fault may begin or end at that time.
     async fn loads(&self, servers: &[usize], due_ms: u64) -> Vec<Load> {
         sleep_until(self.clock.at(due_ms.saturating_sub(READING_MS))).await;
-        let read = |&it: &usize| Load::read(it, &self.fleet[&it], self.clock, due_ms);
+        let read = |&it: &usize| load::read(it, &self.fleet[&it], self.clock, due_ms);
         join_all(servers.iter().map(read)).await.into_iter().flatten().collect()
     }
 

@@ -1,15 +1,14 @@
 //! The requests that a server answers, read from its metrics, and the limit on its processor time.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
 use super::fleet::Fleet;
 use super::process::Process;
+use super::records::Load;
 
 const ROOM_ROUTES: &str = "/_roomstate/v1/rooms/{room_id}/";
 /// A server can overdraw its processor time for this long before it is stopped.
@@ -17,42 +16,26 @@ const HOLDING_INTERVAL: Duration = Duration::from_millis(10);
 /// It can save up what it gets in this time, as it could under Linux's own quotas.
 const SAVING: Duration = Duration::from_millis(100);
 
-/// One server's counters, since its start.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Load {
-    pub server: usize,
-    /// When this reading was planned.
-    pub due_ms: u64,
-    pub at_ms: f64,
-    pub cpu_seconds: f64,
-    /// The questions that it has put to witnesses, for members.
-    pub asked: u64,
-    /// Its answers with any status, by route. A room's routes have only their last part.
-    pub answered: BTreeMap<String, u64>,
+/// There is none of a server that is down.
+pub async fn read(server: usize, process: &Process, clock: Clock, due_ms: u64) -> Option<Load> {
+    let counters = parse(&process.api.metrics().await.ok()?);
+    let (at_ms, cpu_seconds) = (clock.now_ms(), process.cpu_seconds()?);
+    Some(Load { server, due_ms, at_ms, cpu_seconds, ..counters })
 }
 
-impl Load {
-    /// There is none of a server that is down.
-    pub async fn read(server: usize, process: &Process, clock: Clock, due_ms: u64) -> Option<Self> {
-        let counters = Self::parse(&process.api.metrics().await.ok()?);
-        let (at_ms, cpu_seconds) = (clock.now_ms(), process.cpu_seconds()?);
-        Some(Self { server, due_ms, at_ms, cpu_seconds, ..counters })
-    }
-
-    fn parse(metrics: &str) -> Self {
-        let mut load = Self::default();
-        for (series, value) in metrics.lines().filter_map(|line| line.rsplit_once(' ')) {
-            let Ok(count) = value.parse::<u64>() else { continue };
-            let labels = series.strip_prefix("roomstate_requests_total{route=\"");
-            if let Some((route, _)) = labels.and_then(|it| it.split_once('"')) {
-                let route = route.strip_prefix(ROOM_ROUTES).unwrap_or(route);
-                *load.answered.entry(route.into()).or_default() += count;
-            } else if series == "roomstate_feed_questions_total" {
-                load.asked = count;
-            }
+fn parse(metrics: &str) -> Load {
+    let mut load = Load::default();
+    for (series, value) in metrics.lines().filter_map(|line| line.rsplit_once(' ')) {
+        let Ok(count) = value.parse::<u64>() else { continue };
+        let labels = series.strip_prefix("roomstate_requests_total{route=\"");
+        if let Some((route, _)) = labels.and_then(|it| it.split_once('"')) {
+            let route = route.strip_prefix(ROOM_ROUTES).unwrap_or(route);
+            *load.answered.entry(route.into()).or_default() += count;
+        } else if series == "roomstate_feed_questions_total" {
+            load.asked = count;
         }
-        load
     }
+    load
 }
 
 /// Stops each of these servers whenever it has used more than its part of a core, until the
@@ -106,7 +89,7 @@ mod tests {
 
     #[test]
     fn answers_are_summed_over_their_statuses() {
-        let load = Load::parse(concat!(
+        let load = parse(concat!(
             "# HELP roomstate_requests Requests, by route and status 1\n",
             "roomstate_requests_total{route=\"/_roomstate/v1/rooms/{room_id}/marks\",status=\"200\"} 5\n",
             "roomstate_requests_total{route=\"/_roomstate/v1/rooms/{room_id}/marks\",status=\"429\"} 2\n",

@@ -1,5 +1,6 @@
 //! What a machine writes down: one JSON object a line. Nothing here is judged yet.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::num::NonZeroUsize;
@@ -14,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::clients::Household;
 use super::harborline::Weather;
 use super::inbox::Inbox;
-use super::load::Load;
 use super::meter::{Spent, Stretch};
 use super::moderation::Audit;
 use super::schedule::Schedule;
@@ -250,6 +250,20 @@ pub struct Usage {
     pub connections: usize,
     /// Known only where the network is simulated.
     pub sent_mib: Option<f64>,
+}
+
+/// One server's counters, since its start.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub server: usize,
+    /// When this reading was planned.
+    pub due_ms: u64,
+    pub at_ms: f64,
+    pub cpu_seconds: f64,
+    /// The questions that it has put to witnesses, for members.
+    pub asked: u64,
+    /// Its answers with any status, by route. A room's routes have only their last part.
+    pub answered: BTreeMap<String, u64>,
 }
 
 /// One host's file of records. Each is written at once, so that a run can be looked at midway.

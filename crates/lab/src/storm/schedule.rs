@@ -5,7 +5,6 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::wide::{Remark, Wide};
 use crate::misbehave::Conduct;
 
 /// Machines are split into this many sites. The partition runs between the two halves.
@@ -110,6 +109,40 @@ pub struct Attack {
 pub struct Spam {
     pub at_ms: u64,
     pub server: usize,
+}
+
+/// What a wide storm adds to a schedule.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wide {
+    /// Those that all newcomers name.
+    pub witnesses: Vec<usize>,
+    /// The part of one core that each of them may use.
+    pub cpu_percent: u16,
+    /// From now on nobody arrives, and the heal is over.
+    pub calm_ms: u64,
+    /// The witness that asks most questions is killed now, and stays dead to the storm's end.
+    pub death_ms: u64,
+    pub talk: Vec<Remark>,
+}
+
+/// A member's user sends a message.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Remark {
+    pub at_ms: u64,
+    pub server: usize,
+}
+
+impl Wide {
+    /// The parts of the storm that are reported apart.
+    pub fn stretches(&self, schedule: &Schedule) -> [(&'static str, Range<u64>); 3] {
+        [
+            ("heal", schedule.heal_ms.unwrap_or(0)..self.calm_ms),
+            ("calm", self.calm_ms..self.death_ms),
+            ("after_death", self.death_ms..schedule.duration_ms),
+        ]
+    }
 }
 
 /// All that one site sends to another is lost for a while.

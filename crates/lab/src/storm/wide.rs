@@ -1,13 +1,10 @@
 //! The schedule of a wide storm: many servers in a small room, who all name the same witnesses.
 
-use std::ops::Range;
-
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
 use super::harborline::Hardship;
-use super::schedule::Schedule;
+use super::schedule::{Remark, Schedule, Wide};
 
 /// The one fault of a wide storm is the death of its lead.
 pub const WITHOUT: [Hardship; 4] =
@@ -24,40 +21,6 @@ const DEATH: u64 = 60;
 const MESSAGES_PER_SECOND: u64 = 2;
 /// The type of a message is this and its place in [`Wide::talk`].
 const TALK: &str = "org.example.talk.";
-
-/// What a wide storm adds to a schedule.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Wide {
-    /// Those that all newcomers name.
-    pub witnesses: Vec<usize>,
-    /// The part of one core that each of them may use.
-    pub cpu_percent: u16,
-    /// From now on nobody arrives, and the heal is over.
-    pub calm_ms: u64,
-    /// The witness that asks most questions is killed now, and stays dead to the storm's end.
-    pub death_ms: u64,
-    pub talk: Vec<Remark>,
-}
-
-/// A member's user sends a message.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Remark {
-    pub at_ms: u64,
-    pub server: usize,
-}
-
-impl Wide {
-    /// The parts of the storm that are reported apart.
-    pub fn stretches(&self, schedule: &Schedule) -> [(&'static str, Range<u64>); 3] {
-        [
-            ("heal", schedule.heal_ms.unwrap_or(0)..self.calm_ms),
-            ("calm", self.calm_ms..self.death_ms),
-            ("after_death", self.death_ms..schedule.duration_ms),
-        ]
-    }
-}
 
 /// Moves the arrivals and the heal to the storm's beginning, and lets the members talk afterwards.
 pub fn widen(schedule: &mut Schedule, cpu_percent: u16, seed: u64) {

@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use super::delivery::nearly_all;
 use super::figure::{percentile, sorted};
 use super::headline::wait;
-use super::load::Load;
 use super::outcome::Outcome;
-use super::wide::Wide;
+use super::records::Load;
+use super::schedule::Wide;
 
 /// The storm's own requests. Replicas also list each other's rooms, which cannot be told from that.
 const OWN: [&str; 11] = [
