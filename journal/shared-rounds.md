@@ -58,6 +58,9 @@ A failing lead took up to 3.96 s in an earlier draft, which had less time to set
 
 The old column lacks what members then asked about bans and gaps, which the model never had.
 
+With 1,000 residents and 3,000 newcomers in those 120 s, the busiest witness got 25,467 questions in place of 288,351, and members were stale for longer: 2.8 s in the mean in place of 1.9.
+Both runs broke one of the model's limits. Before, witnesses lacked the parents of too many joins. Now each resident worked out 36 large merges, where it had been 32, and 35 are allowed.
+
 ## What failed on real processes
 
 The first wide storm with shared rounds ran on a machine with a load of 400 to 590, so its times say nothing. But it showed that overload was stable: 64 residents left leads as silent 2,746 times, and got two shared rounds in all.
@@ -66,8 +69,12 @@ The first wide storm with shared rounds ran on a machine with a load of 400 to 5
 - Feeders gave a lead 1.5 s to reply, and then repeated the work at the next. They now wait for seven, and try the next meanwhile.
 - Batches waited for the check of access behind the feed's long jobs, so a busy lead seemed silent. That check now goes ahead of those.
 
-With these, twelve starved residents of an unoptimised build did get shared rounds, but still left leads 191 times in two minutes, and their members stayed stale. So a feeder that has left two or three running leads within a minute now has twice or three times the patience.
+With these, twelve starved residents of an unoptimised build did get shared rounds, but still left leads 191 times in two minutes, and their members stayed stale. So a feeder that has left two or three leads as silent within a minute now has twice or three times the patience.
 Only a table test covers that.
+
+On [a quiet machine](the-first-wide-storms.md), one of two storms with 64 residents collapsed after the heal. Feeders put 366 questions a second of their own, since the first lots let 50 feeders ask each second, which is nearly all of 64. An answer cost a witness 15 ms, where the model had 0.5.
+The lots now let ten ask, and also cover a member that comes while too few of its witnesses are prompt. The price is that a member which only its feeder's own question can move, because its heads have vanished, waits 100 s in the mean among 1,000 feeders.
+The tables above are from before that, and no storm has run with it yet.
 
 ## What stays open
 

@@ -24,8 +24,9 @@ const FIRST_FEEDER: usize = 4;
 struct Stage {
     harbor: Harbor,
     members: Vec<(Node, Reader)>,
-    rogue: Option<Embedded>,
-    trick: Arc<Mutex<Option<Trick>>>,
+    rogues: Vec<Embedded>,
+    /// Which of those plays a trick now.
+    trick: Arc<Mutex<Option<(usize, Trick)>>>,
 }
 
 impl Stage {
@@ -39,15 +40,16 @@ impl Stage {
         let mut harbor = Harbor::of(FIRST_FEEDER + feeders, "12", set_up);
         // Among witnesses that are wanted alike, the first by name leads.
         harbor.residents[1..FIRST_FEEDER].sort_by(|a, b| a.name.cmp(&b.name));
-        Self { harbor, members: Vec::new(), rogue: None, trick: Arc::default() }
+        Self { harbor, members: Vec::new(), rogues: Vec::new(), trick: Arc::default() }
     }
 
-    /// Restarts a resident as one that plays `trick` on its streams, or that does not know of rounds.
+    /// Restarts a resident as one that can play a trick on its streams, or that does not know of rounds.
     fn corrupt(&mut self, resident: usize, is_old: bool) {
         let (node, trick) = (&mut self.harbor.residents[resident], self.trick.clone());
         node.kill();
         let places = format!("limits.members={}", usize::from(resident >= FIRST_FEEDER));
-        let settings = Vec::from_iter(SETTINGS.map(String::from).into_iter().chain([places]));
+        let api = format!("api_listen={}", node.api);
+        let settings = Vec::from_iter(SETTINGS.map(String::from).into_iter().chain([places, api]));
         let room = self.harbor.room.clone();
         let rogue = Embedded::start(&node.name, &node.path("data"), &settings, |server, routes| {
             let server = server.clone();
@@ -58,7 +60,7 @@ impl Stage {
                         true if is_old => StatusCode::NOT_FOUND.into_response(),
                         true => {
                             mislead::spoil(&server, &room, next.run(request).await, move || {
-                                *trick.lock()
+                                trick.lock().filter(|it| it.0 == resident).map(|it| it.1)
                             })
                         }
                         false => next.run(request).await,
@@ -66,11 +68,12 @@ impl Stage {
                 }
             }))
         });
-        let rogue = self.rogue.insert(rogue.unwrap());
+        let rogue = rogue.unwrap();
         eventually(|| rogue.server().is_ready());
+        self.rogues.push(rogue);
     }
 
-    /// Gives each feeder a member, in turn. So the first two become the lead's children, and relay to the others.
+    /// Gives each feeder a member, in turn. Two become the lead's children, and relay to the others.
     fn with_members(mut self) -> Self {
         for (index, feeder) in self.harbor.residents.iter().enumerate().skip(FIRST_FEEDER) {
             let witnesses = self.harbor.residents[1..FIRST_FEEDER].iter();
@@ -89,7 +92,7 @@ impl Stage {
         &self.harbor.residents[resident].name
     }
 
-    /// The honest feeders that run, each with its part in the rounds.
+    /// The feeders that run, each with its part in the rounds.
     fn parts(&self) -> Vec<(&Node, Value)> {
         let part = |node: &Node| node.try_request("GET", "/_roomstate/v1/status", &[], "");
         let feeders = self.harbor.residents[FIRST_FEEDER..].iter();
@@ -195,13 +198,13 @@ fn status(node: &Node) -> String {
 #[test]
 fn a_relay_that_stalls_skips_or_forges_is_dropped_and_its_child_keeps_its_lead() {
     let mut stage = Stage::new(3, |it| it);
-    stage.corrupt(FIRST_FEEDER, false);
+    (FIRST_FEEDER..FIRST_FEEDER + 3).for_each(|it| stage.corrupt(it, false));
     let mut stage = stage.with_members();
     for trick in [Trick::Stall, Trick::Skip, Trick::Withhold] {
         *stage.trick.lock() = None;
-        eventually(|| stage.has_child(FIRST_FEEDER));
-        *stage.trick.lock() = Some(trick);
-        eventually(|| !stage.has_child(FIRST_FEEDER));
+        let (relay, _) = stage.relay_and_child();
+        *stage.trick.lock() = Some((relay, trick));
+        eventually(|| !stage.has_child(relay));
         stage.until_led(|it| it == stage.name(1));
         stage.until_shared();
     }
@@ -244,7 +247,7 @@ fn is_left_for(trick: Trick, reason: &str) {
     let rounds = stage.sum("shared_rounds");
     eventually(|| trick != Trick::Censor || stage.sum("shared_rounds") >= rounds + 8);
 
-    *stage.trick.lock() = Some(trick);
+    *stage.trick.lock() = Some((1, trick));
     stage.deliver("this gets through");
     eventually(|| stage.sum(&format!(r#"leads_left_total{{reason="{reason}"}}"#)) > 0);
     stage.until_led(|it| it != stage.name(1));

@@ -47,7 +47,7 @@ timers! {
     trial: RangeInclusive<Duration> = secs(3)..=secs(60),
     /// A feeder keeps away from a lead that it has left for these times.
     shunned: RangeInclusive<Duration> = secs(5)..=secs(600),
-    /// For so long after it has left a lead that once ran, a feeder takes that as a sign that all servers may be slow.
+    /// For so long after a lead has fallen silent and been left, a feeder takes that as a sign that all servers may be slow.
     slowness: Duration = secs(60),
     /// A lead asks its most wanted witnesses this often whether they have more followers.
     look: Duration = secs(2),

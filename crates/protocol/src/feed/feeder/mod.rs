@@ -28,7 +28,7 @@ use crate::{Random, Time, Timers};
 /// How many rounds are kept at most, for whatever a source sends.
 const MAX_KEPT: usize = 256;
 /// About so many of a room's feeders ask by themselves in one second, when their wishes are unmet.
-const ASKERS_A_SECOND: u32 = 50;
+const ASKERS_A_SECOND: u32 = 10;
 /// Each of them then asks about so many bases.
 const BASES_A_SECOND: usize = 4;
 
@@ -284,9 +284,11 @@ impl<C: Clone> Feeder<C> {
             self.kept.iter().filter(|it| it.source_id().is_some()).filter_map(Kept::question);
         let mut questions = of_source.chain(self.newest.as_ref().map(|it| &it.question));
         let is_current = questions.any(|it| it.heads == *heads || it.bases.contains(heads));
-        // When a lead fails, all its members change feeders together. Most of them must wait for a wish.
+        // When a lead fails or the witnesses are overloaded, all members change feeders together. Most must wait.
+        let prompt = subscriber.witnesses.iter().filter(|it| !self.witnesses[*it].is_silent);
+        let is_crowded = is_current || prompt.count() < subscriber.threshold;
         let waits =
-            is_current && self.random.random_range(0..self.residents.max(1)) >= ASKERS_A_SECOND;
+            is_crowded && self.random.random_range(0..self.residents.max(1)) >= ASKERS_A_SECOND;
         // A stale member subscribes anew, and must not lose the answers that it has long waited for.
         let unanswered =
             self.kept.iter().find(|it| it.is_for(heads) && it.lacks_answers_for(&subscriber));

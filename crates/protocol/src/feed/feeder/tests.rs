@@ -69,6 +69,25 @@ fn without_rounds_a_feeder_asks_by_itself_unless_the_room_has_many() {
 }
 
 #[test]
+fn members_that_come_while_the_witnesses_are_late_are_rarely_asked_for_at_once() {
+    for (delay_ms, expected) in [(50, 40..=40), (2000, 0..=20)] {
+        let mut bench = Bench::new(100);
+        bench.feeder.note_residents(64);
+        bench.subscribe(0, 1, &["a", "b"], 2);
+        bench.run(8);
+        bench.delay_ms = delay_ms;
+        bench.run(1);
+        let mut proposals = 0;
+        for member in 1..=40 {
+            bench.subscribe(member, 1, &["a", "b"], 2);
+            bench.run_ms(20);
+            proposals += bench.proposals;
+        }
+        assert!(expected.contains(&proposals), "{proposals} at {delay_ms} ms");
+    }
+}
+
+#[test]
 fn a_silent_witness_delays_nobody_who_has_enough_others() {
     let mut bench = Bench::new(10);
     bench.down = vec!["a", "b", "c", "d", "e", "f"];

@@ -24,7 +24,7 @@ pub(super) struct Leads {
     usual_timers: RoundTimers,
     /// Those are stretched while one lead after another seems to fail. Each change of lead adds to an overload.
     pub timers: RoundTimers,
-    /// When the last leads were left that had run, and then seemed too slow.
+    /// When the last leads were left that had run, and then fell silent.
     slow_at: VecDeque<Time>,
     /// The oldest first.
     pub followed: Vec<Followed>,
@@ -168,7 +168,7 @@ impl Leads {
     /// Leaves a lead. We keep away from another server for a while, and for longer after each fault.
     pub fn leave(&mut self, name: &ServerName, why: Fault, out: &mut Outbox) {
         let has_run = self.get(name).and_then(|it| it.branch.as_ref()?.heard_at).is_some();
-        if has_run && matches!(why, Fault::Silent | Fault::Unusable) {
+        if has_run && why == Fault::Silent {
             self.slow_at.truncate(MAX_STRETCH - 1);
             self.slow_at.push_front(out.now);
         }

@@ -335,8 +335,13 @@ impl Tree {
     }
 
     /// How many feeders may be asking the witnesses by themselves when ours does. A resident knows only some of the others.
+    /// In a small room each asks by itself anyway, and draws no lots.
     pub fn crowd(&self) -> usize {
-        self.residents.max(self.leads.last_standing.followers as usize)
+        if self.is_wide {
+            self.residents.max(self.leads.last_standing.followers as usize)
+        } else {
+            1
+        }
     }
 
     /// Among how many leads our own is to share the witnesses' time. A few followers do not earn it the full pace.
