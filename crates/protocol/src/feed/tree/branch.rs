@@ -48,8 +48,8 @@ struct Parent {
     stream: StreamId,
     name: ServerName,
     is_granted: bool,
-    /// Whether a batch has come from it.
-    has_sent: bool,
+    /// The number of the last batch that has come from it.
+    last: Option<u64>,
     /// When we first had the newest batch that it has sent. Before that, when it was asked or replied.
     level_at: Time,
 }
@@ -135,7 +135,7 @@ impl Branch {
                 }
             }
             Some(Reply::Elsewhere(other)) if is_only_hope => return Err(End::Elsewhere(other)),
-            _ if is_only_hope && !parent.has_sent => return Err(End::Unreachable),
+            _ if is_only_hope && parent.last.is_none() => return Err(End::Unreachable),
             _ => {}
         }
         Ok(())
@@ -168,17 +168,17 @@ impl Branch {
         timers: &RoundTimers,
         out: &mut Outbox,
     ) -> bool {
-        let has_other = self.parents.iter().any(|it| it.stream != stream && it.has_sent);
+        let has_other = self.parents.iter().any(|it| it.stream != stream && it.last.is_some());
         let Some(parent) = self.parents.iter_mut().find(|it| it.stream == stream) else {
             return false;
         };
-        let has_sent = std::mem::replace(&mut parent.has_sent, true);
-        if batch.number < self.next_number {
+        let last = parent.last.replace(batch.number);
+        if has_other && last.is_some_and(|it| batch.number.saturating_sub(it) > 1) {
+            self.drop_parents(|it| it.stream == stream, out);
+            return false;
+        } else if batch.number < self.next_number {
             let arrival = self.places.arrival_of(batch.number);
             parent.level_at = parent.level_at.max(arrival.unwrap_or_default());
-            return false;
-        } else if batch.number > self.next_number && has_sent && has_other {
-            self.drop_parents(|it| it.stream == stream, out);
             return false;
         }
         self.places.has_changed |= self.heard_at.is_none();
@@ -277,8 +277,8 @@ impl Branch {
             if self.parents.is_empty() {
                 self.note_report(out.now);
             }
-            let (is_granted, has_sent, level_at) = (false, false, out.now);
-            self.parents.push(Parent { stream, name, is_granted, has_sent, level_at });
+            let (is_granted, last, level_at) = (false, None, out.now);
+            self.parents.push(Parent { stream, name, is_granted, last, level_at });
         }
     }
 

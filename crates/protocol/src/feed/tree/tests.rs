@@ -436,6 +436,10 @@ fn each_batch_counts_once_and_a_parent_that_leaves_one_out_or_stalls_is_dropped(
     assert_eq!((taken, bench.parents()), ([true, false, true, false, false, true], vec!["y"]));
 
     let (mut bench, [x, y]) = Bench::through_relays();
+    let taken = [(y, 1), (x, 1), (y, 2), (y, 3), (x, 3)].map(|(from, it)| bench.relay(from, it));
+    assert_eq!((taken, bench.parents()), ([true, false, true, true, false], vec!["y"]));
+
+    let (mut bench, [x, y]) = Bench::through_relays();
     bench.relay(x, 1);
     for (number, parents) in [(2, vec!["x", "y"]), (3, vec!["y"])] {
         bench.now = bench.now + Duration::from_millis(600);
