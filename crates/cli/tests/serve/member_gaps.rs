@@ -70,8 +70,6 @@ fn pages_that_are_padded_with_known_events_do_not_empty_the_timeline() {
         let padding = written[..PADDING].to_vec();
         lies.in_updates(rogue, &[Way::Page], move |forger, page| narrow(forger, page, &padding));
     });
-    // The witnesses judge all the padding for each page, which is slow on a busy machine.
-    (1..=4).for_each(|part| eventually(|| lies.count() >= part * OTHERS / 4 || !it.has_gap()));
     eventually(|| !it.has_gap());
     let timeline = it.member.get(&it.cast.path("timeline?limit=100")).json;
     assert_eq!(timeline["events"].as_array().map(Vec::len), Some(100));
