@@ -88,6 +88,7 @@ Both sides of a trade-off were built and measured for [the store](store.md), [st
 - [leads-and-feeders.md](leads-and-feeders.md): who asks about which move, and what a list has.
 - [shared-rounds.md](shared-rounds.md): one lead and a tree of relays, in place of every feeder's own questions.
 - [bare-questions.md](bare-questions.md): asking about ancestry with marks.
+- [a-wide-storm.md](a-wide-storm.md): a storm on one machine that shows whether a witness's load grows.
 - [the-first-wide-storms.md](the-first-wide-storms.md): the old feed beside checked moves, among 256 and 512 servers.
 - [client-api.md](client-api.md): Matrix's client API, and one stream for all of a user's rooms.
 - [clients-on-members.md](clients-on-members.md): One view of a room, so that clients work on members too.
