@@ -183,7 +183,15 @@ impl Member {
         tracing::debug!(room = %self.room_id(), ?savers, "delivered");
         self.contacts.lock().recipients = savers.clone();
         if !self.policy.acknowledge(&savers) {
-            let second = Box::pin(self.second_holder(&savers[0], events, commitment)).await?;
+            let is_second = |witness: &ServerName, answer| {
+                matches!(answer, Ok(None))
+                    && self.policy.families.are_independent(&savers[0], witness)
+            };
+            let second = tokio::select! {
+                biased;
+                notary = requests.first_under_way(is_second) => notary,
+                resident = Box::pin(self.second_holder(&savers[0], events, commitment)) => resident?,
+            };
             self.note_saved(second, events).await?;
         }
         Ok(Outcome::Saved(savers))

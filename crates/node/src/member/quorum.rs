@@ -68,6 +68,19 @@ impl<'a, T: 'a> Requests<'a, T> {
         None
     }
 
+    /// The first witness that is being asked already, and gives such an answer. It may never come.
+    pub async fn first_under_way(
+        mut self,
+        is_wanted: impl Fn(&ServerName, T) -> bool,
+    ) -> ServerName {
+        while let Some((witness, answer)) = self.answers.next().await {
+            if is_wanted(&witness, answer) {
+                return witness;
+            }
+        }
+        std::future::pending().await
+    }
+
     /// Asks all witnesses that have been spared so far.
     pub fn ask_the_rest(&mut self) {
         std::mem::take(&mut self.reserve).into_iter().for_each(|witness| self.ask(witness, None));
