@@ -18,8 +18,10 @@ use roomstate_node::join::{
 };
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
+use roomstate_protocol::Timers;
 use roomstate_protocol::join::plain::Clues;
 use roomstate_protocol::join::{AUTHORISER, MAX_RESIDENTS};
+use tokio::time::timeout;
 
 use self::history::Fetch;
 use super::Matrix;
@@ -146,7 +148,15 @@ async fn join_through(
     let Handshake { matrix, resident, .. } = *handshake;
     let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
     let proven = match &policy {
-        Some(policy) => ProvenParents::ask((&matrix.witness_client, policy), resident, &join).await,
+        Some(policy) => {
+            let asking = ProvenParents::ask((&matrix.witness_client, policy), resident, &join);
+            match needs_proof {
+                true => {
+                    timeout(Timers::DEFAULT.join.proof_of_plain_join, asking).await.ok().flatten()
+                }
+                false => asking.await,
+            }
+        }
         None => None,
     };
     if needs_proof && proven.is_none() {

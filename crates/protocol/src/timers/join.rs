@@ -19,6 +19,9 @@ timers! {
     join_deadline: Duration = secs(30),
     /// If the first contact or most speak only Matrix, the others get this long before the join is made in that way.
     plain_join_after: Duration = secs(2),
+    /// While a verified join can be had instead, the witnesses get this long to prove a Matrix server's template.
+    /// A contact that names parents which it withholds delays the join by that much.
+    proof_of_plain_join: Duration = secs(2),
     /// A join through a Matrix server has stalled once none of its history has come for this long.
     plain_join_stall: Duration = secs(120),
     /// The same while its contact does not answer, or a source may yet take it across a gap.
