@@ -102,6 +102,7 @@ By then the code had grown again:
 
 So the limit costs the offline command about 5%, since `cli` holds copies of the resolver's generic code. A join's cost was not measured in this last variant, which optimises more of its way than the third row above.
 Packed relocations need glibc 2.36 and folding needs LLD, so only the published program has them, and a plain `cargo build --release` gives about 3 MB more.
+With checked moves it grew to 50.3 MB. The cold crates at `"z"` left 50.4 MB of a later commit, and `server` and `client` at `"z"` too gave 49.7. What that costs their requests was not measured by itself.
 Little room is left. The next thing to try is to box `node`'s large futures, since every crate that awaits one compiles it again.
 
 ## The wait after an edit
