@@ -259,8 +259,11 @@ pub fn choose_answers<'a>(
 }
 
 /// A bit for each base for which an answer serves a member as well as the feeder's `own` would. `None` if it has
-/// another state.
+/// another state, or cannot be to the same question.
 fn agreement(own: &Answer, answer: &Answer) -> Option<u32> {
+    if (own.levels.len(), own.marks.len()) != (answer.levels.len(), answer.marks.len()) {
+        return None;
+    }
     let is_same = match (&own.word, &answer.word) {
         (Word::Statement(own), Word::Statement(signed)) => own.statement == signed.statement,
         (own, word) => own.state_hash() == word.state_hash(),
@@ -279,4 +282,29 @@ fn agreement(own: &Answer, answer: &Answer) -> Option<u32> {
         it.level >= own.level && (it.is_far, it.is_crossed) == (own.is_far, own.is_crossed)
     });
     is_same.then(|| as_good.fold(0, |all, (index, _)| all | 1 << index) & !differing)
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_certificate::Hash;
+    use roomstate_certificate::marks::{Listed, Span};
+
+    use super::super::bench::Bench;
+    use super::*;
+
+    #[test]
+    fn an_answer_to_a_question_of_another_shape_is_left_out() {
+        let id = EventId::from_bytes([1; 32]);
+        let answer = |bases, events| {
+            let (bases, events) =
+                (vec![vec![id]; bases], vec![Listed { id, state_hash: Hash::EMPTY }; events]);
+            let question = Question { create: id, heads: vec![id], bases, span: Span::ALL, events };
+            Bench::new(1).answer("a", &question).answer.clone()
+        };
+        let others = [answer(1, 1), answer(0, 1), answer(2, 1), answer(1, 0), answer(1, 2)];
+        assert_eq!(
+            others.map(|it| agreement(&answer(1, 1), &it)),
+            [Some(1), None, None, None, None]
+        );
+    }
 }
