@@ -162,8 +162,10 @@ impl Member {
             let (count, judged) =
                 (events.len(), Vec::from_iter(events.into_iter().map_while(judge)));
             match facts {
-                // Without the witnesses, a page ends where the timeline does.
-                Err(silence) if judged.is_empty() => return Err(silence),
+                // While the witnesses are silent, a page ends where the timeline does.
+                Err(error) if judged.is_empty() || self.contacts.lock().have_notaries_differed => {
+                    return Err(error);
+                }
                 Ok(_) if judged.len() < count => doubted.push(resident),
                 _ => return self.without_erased_words(judged).await,
             }
